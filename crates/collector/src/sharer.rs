@@ -15,7 +15,6 @@ use deputy_store::whole::{self, Contents};
 use deputy_store::{Store, StoreError, shared};
 use futures_util::{StreamExt, future, stream};
 
-use crate::exchange::is_census;
 use crate::second_copy::SecondCopy;
 
 /// Of one job.
@@ -43,16 +42,6 @@ impl Sharer {
                 to,
                 objects.in_time(copy(&objects, from, to)).await.flatten().map_err(Failure::Store),
             ));
-        });
-    }
-
-    /// `done` gets none if that fails.
-    pub fn list_packs(&self, done: impl FnOnce(Vec<PackId>) + Send + 'static) {
-        let objects = self.0.objects.clone();
-        self.0.runtime().spawn(async move {
-            let listing = objects.in_time(objects.list_shared_packs()).await.flatten().unwrap_or_default();
-            let packs = listing.objects.into_iter().map(|(key, _)| key.pack).filter(|&pack| !is_census(pack));
-            done(Vec::from_iter(BTreeSet::from_iter(packs)));
         });
     }
 

@@ -1,6 +1,6 @@
 //! Questions that could be answered now, and wait for the thread.
 //!
-//! One roll call can release a second's work. The leader would send no heartbeat meanwhile, and so would be replaced. So only a
+//! One roll call can release a second's work. No answer would leave meanwhile, and no roll call would begin. So only a
 //! part is done between two ticks. See journal/decisions/contents/index-under-a-whole-farm.md.
 
 use std::collections::{BTreeSet, VecDeque};

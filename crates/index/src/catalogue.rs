@@ -7,13 +7,15 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use deputy_proto::probe::{self, Bug};
 use deputy_proto::{
-    Chunk, ChunkHash, Instant, PackId, PackStamp, Retired, SoundRead, Stock, Whereabouts, probe, set_bits,
+    Chunk, ChunkHash, Instant, PackId, PackStamp, Retired, SoundRead, Stock, Whereabouts, set_bits,
 };
 
 use crate::chunk_table::ChunkTable;
 use crate::config::Config;
 use crate::soundness::{Rereads, Soundness};
+use crate::standby::Lists;
 
 /// Each takes about 100 bytes. Beyond this, nothing more is shared until some is retired.
 const MAX_CHUNKS: usize = 1 << 22;
@@ -61,7 +63,6 @@ pub(crate) enum Standing {
     Doubtful,
     /// Its list has yet to be read.
     Unlisted,
-    Unknown,
     Gone,
 }
 
@@ -125,7 +126,7 @@ impl Catalogue {
         };
         let chunk = Some(list.chunks[at as usize].0).filter(|chunk| chunk.hash == *hash)?;
         if let Some(objection) =
-            list.soundness.objection(self.real_time, question, || self.rereads.queue(pack))
+            list.soundness.objection(self.real_time, question, |haste| self.rereads.queue(pack, haste))
         {
             return Some(objection);
         }
@@ -142,11 +143,14 @@ impl Catalogue {
         let list = match self.packs.get_mut(&pack).map(|it| &mut it.stage) {
             // One that has been compacted, or was never confirmed, lists nothing.
             Some(Stage::Open(list)) if !list.chunks.is_empty() => list,
-            Some(Stage::Open(_) | Stage::Withdrawn { .. }) => return Standing::Gone,
+            Some(Stage::Open(_) | Stage::Withdrawn { .. }) | None => return Standing::Gone,
             Some(Stage::Unread | Stage::Expected) => return Standing::Unlisted,
-            None => return Standing::Unknown,
         };
-        if list.soundness.objection(self.real_time, question, || self.rereads.queue(pack)).is_some() {
+        if list
+            .soundness
+            .objection(self.real_time, question, |haste| self.rereads.queue(pack, haste))
+            .is_some()
+        {
             return Standing::Doubtful;
         }
         list.has_been_used_since = true;
@@ -188,7 +192,7 @@ impl Catalogue {
     pub(crate) fn on_present(&mut self, pack: PackId, number: u64, stamp: PackStamp) -> bool {
         let Some(Entry { stage: Stage::Open(list), .. }) = self.packs.get_mut(&pack) else { return false };
         list.soundness.on_present(number, stamp);
-        list.soundness.objection(self.real_time, number - 1, || self.rereads.queue(pack))
+        list.soundness.objection(self.real_time, number - 1, |haste| self.rereads.queue(pack, haste))
             == Some(Whereabouts::Coming)
     }
 
@@ -219,9 +223,10 @@ impl Catalogue {
         }
     }
 
-    pub(crate) fn reads(&self, now: Instant) -> Vec<SoundRead> {
+    /// The latest of each pack, up to the age of the `oldest`.
+    pub(crate) fn reads(&self, oldest: Duration) -> Vec<SoundRead> {
         let read = |(&pack, entry): (&PackId, &Entry)| match &entry.stage {
-            Stage::Open(list) => list.soundness.last_read(now, pack),
+            Stage::Open(list) => list.soundness.last_read(self.real_time, pack).filter(|it| it.age <= oldest),
             _ => None,
         };
         self.packs.iter().filter_map(read).collect()
@@ -294,22 +299,30 @@ impl Catalogue {
         self.packs.insert(pack, Entry { stage: Stage::Expected, useful_at: now, has_been_in_store: false });
     }
 
-    /// Those of `packs` that are news are to be read.
-    pub(crate) fn add_unread(&mut self, now: Instant, packs: Vec<PackId>) {
-        for pack in packs {
-            self.packs.entry(pack).or_insert_with(|| {
-                self.unread.push(pack);
-                Entry { stage: Stage::Unread, useful_at: now, has_been_in_store: false }
-            });
+    /// What earlier leaders have shared. The lists that are missing are to be read.
+    pub(crate) fn add_all(&mut self, now: Instant, lists: Lists) {
+        for (pack, list) in lists {
+            self.expect(now, pack);
+            self.unread.extend(list.is_none().then_some(pack));
+            self.on_listed(now, pack, list);
+            if probe::planted(Bug::TrustStandbysList) {
+                self.on_written(pack, self.real_time, u64::MAX, (u64::MAX, PackStamp(0)));
+            }
         }
+    }
+
+    /// Those of the packs that clients are being sent to.
+    pub(crate) fn into_lists(self) -> Lists {
+        let open = self.packs.into_iter().filter(|(_, entry)| matches!(entry.stage, Stage::Open(_)));
+        open.map(|(pack, entry)| (pack, Some(entry.list()).filter(|list| !list.is_empty()))).collect()
     }
 
     pub(crate) fn pack_count(&self) -> usize {
         self.packs.len()
     }
 
-    pub(crate) fn has_unread(&self) -> bool {
-        !self.unread.is_empty()
+    pub(crate) fn unread_count(&self) -> usize {
+        self.unread.len()
     }
 
     pub(crate) fn next_unread(&mut self) -> Option<PackId> {

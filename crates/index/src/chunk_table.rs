@@ -1,6 +1,6 @@
 //! Which shared pack has the chunk with a given prefix of its hash, and where in its list.
 //!
-//! A hash table of millions takes too long to grow for a thread that sends heartbeats. So this is many small ones. Their shares
+//! A hash table of millions takes too long to grow for a thread that all writers wait for. So this is many small ones. Their shares
 //! of the chunks differ, so that they grow at different times.
 
 use deputy_proto::{ChunkHash, PackId};

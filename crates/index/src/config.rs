@@ -5,11 +5,11 @@ use std::time::Duration;
 use deputy_proto::Instant;
 
 /// The present, by two clocks.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 pub struct Times {
-    /// It stands still while the leader is stalled or paused. Waits go by it, so that a stall makes no client look silent.
+    /// It stands still while the index is stalled or paused. Waits go by it, so that a stall makes no client look silent.
     pub serving: Instant,
-    /// The age of a read goes by this, since a pack can rot while the leader is paused.
+    /// The age of a read goes by this, since a pack can rot while the index is paused.
     pub real: Instant,
 }
 

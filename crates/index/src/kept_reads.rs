@@ -1,6 +1,6 @@
 //! The index's reads of packs, which a copy keeps for the index's next leader.
 //!
-//! A young leader knows of few reads, so its list is added to the earlier ones, and does not replace them.
+//! Most answers have only the latest reads, and a young leader knows of few. So each list is added to the earlier ones, and does not replace them.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -8,7 +8,7 @@ use std::time::Duration;
 use deputy_proto::{Instant, PackId, SHARING_WINDOW, SoundRead};
 
 /// While its clients find chunks, a copy asks this often when the index has last read each pack.
-const INTERVAL: Duration = Duration::from_secs(30);
+const INTERVAL: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub(crate) struct KeptReads {

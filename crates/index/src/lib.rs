@@ -1,4 +1,4 @@
-//! The index of hashes: which bytes the cluster has, and where. The first shard's leader keeps the [`Index`], in memory alone.
+//! The index of hashes: which bytes the cluster has, and where. The server that leads the first shard keeps the [`Index`], in memory alone.
 //! The leader of each other shard keeps an [`IndexCopy`], which spares the index most of the hashes that its clients ask about.
 //!
 //! It touches no socket, file, thread or clock. Of the shard it knows only its leader's number, and that it can [retire](Output::Retire) packs.
@@ -7,7 +7,8 @@
 //! them to a shared pack and hashes them itself. Only then do they enter the `catalogue`, from which clients get
 //! places to point at. So a lie costs a wait and an upload.
 //!
-//! A new leader first reads the lists of the shared packs. Until then it calls no bytes new, and copies none.
+//! A new leader has the lists of the shared packs from its time as a [`Standby`]. While it reads those that it lacks, it calls no
+//! bytes new, and copies none.
 //!
 //! The first batch to ask for a chunk uploads it, and others wait for as long as `uploaders` says.
 //!
@@ -33,6 +34,8 @@ mod roll_calls;
 mod route;
 mod sightings;
 mod soundness;
+mod standby;
+mod told_reads;
 mod uploaders;
 
 use std::collections::VecDeque;
@@ -41,7 +44,7 @@ use std::time::Duration;
 use deputy_proto::probe::{self, Bug};
 use deputy_proto::{
     Approval, Checkup, Chunk, ChunkHash, Health, IndexNote, Instant, MAX_CHUNKS, PackId, PackSet, PackStamp,
-    Retired, SoundRead, Stock, Whereabouts,
+    Retired, Stock, Whereabouts,
 };
 
 use self::backlog::Backlog;
@@ -55,6 +58,8 @@ pub use self::messages::{ApprovalRequest, Event, IndexJob, Origin, Output};
 use self::repairs::Repairs;
 use self::roll_calls::{Ended, LEADER_SHIFT, Question, RollCalls};
 use self::sightings::Sightings;
+pub use self::standby::{Lists, Standby};
+use self::told_reads::ToldReads;
 use self::uploaders::Uploaders;
 
 /// Most are a new leader's reads of lists, which all uploads wait for.
@@ -74,6 +79,9 @@ const PACKS_PER_LANE: usize = 32;
 const FIRST_NUMBER: u64 = 1_000_000_000;
 /// A new leader that has not read all lists by then goes on with what it has. It may be unable to reach the store.
 const MAX_READING: Duration = Duration::from_secs(10);
+/// It waits only so long for the last few, which are up to this share of all. At worst their bytes are uploaded once more.
+const STRAGGLER_WAIT: Duration = Duration::from_secs(1);
+const STRAGGLER_SHARE: usize = 16;
 
 /// Call [`poll_output`](Index::poll_output) until it returns `None`, after `new` and after each event.
 pub struct Index {
@@ -91,7 +99,9 @@ pub struct Index {
     started_at: Instant,
     /// No name is tried twice, by this leader or any other: a write that has failed may still land.
     next_name: PackId,
-    reading: Option<Reading>,
+    /// Since when it has been reading the lists of what earlier leaders have shared.
+    reading_since: Option<Instant>,
+    told_reads: ToldReads,
     counts: Counts,
     outputs: VecDeque<Output>,
 }
@@ -105,20 +115,19 @@ struct Job {
     began: Instant,
 }
 
-/// Of what earlier leaders have shared.
-struct Reading {
-    until: Instant,
-    has_names: bool,
-}
-
 impl Index {
     /// For the shard's `leader`th leader. It numbers its packs from `base` on, which must differ widely between two histories
-    /// that both have such a leader.
-    pub fn new(Times { serving: now, real }: Times, leader: u64, base: u64, config: Config) -> Index {
+    /// that both have such a leader. The store must have confirmed each pack that is among the `lists`.
+    pub fn new(
+        Times { serving: now, real }: Times,
+        leader: u64,
+        base: u64,
+        config: Config,
+        lists: Lists,
+    ) -> Index {
         let first_number =
             FIRST_NUMBER + (base / u64::from(PackId::LANES)).next_multiple_of(PackId::GROUP_NUMBERS);
-        let reading = (leader > 1).then_some(Reading { until: now + MAX_READING, has_names: false });
-        Index {
+        let mut index = Index {
             sightings: Sightings::new(real.0),
             uploaders: Uploaders::new(config.patience),
             catalogue: Catalogue::new(config),
@@ -131,10 +140,15 @@ impl Index {
             copied_at: now,
             started_at: real,
             next_name: PackId::in_lane(leader as u32, first_number, 0),
-            outputs: reading.iter().map(|_| Output::ListSharedPacks).collect(),
-            reading,
+            outputs: VecDeque::new(),
+            reading_since: Some(now),
+            told_reads: ToldReads::default(),
             counts: Counts::default(),
-        }
+        };
+        index.catalogue.real_time = real;
+        index.catalogue.add_all(now, lists);
+        index.start_jobs(now);
+        index
     }
 
     pub fn handle(&mut self, Times { serving: now, real }: Times, event: Event<'_>) {
@@ -156,7 +170,6 @@ impl Index {
             Event::Suspect(pack) => self.repairs.suspect(pack),
             Event::StillUploading { batch, bytes } => self.uploaders.on_heard(now, batch, bytes),
             Event::Listed { pack, list, stamp } => self.on_listed(now, pack, list, stamp, None),
-            Event::SharedPacks(packs) => self.on_shared_packs(now, packs),
             Event::Checked { pack, health } => self.on_checked(now, pack, health),
             Event::Called { number, stamps } => self.on_called(now, number, stamps),
             Event::Copied { number, pack } => match (self.errands.end(real, number, pack.is_some()), pack) {
@@ -176,6 +189,12 @@ impl Index {
                 self.catalogue.inherit(self.started_at, reads)
             }
             Event::Inherited { .. } => {}
+            Event::AskReads { shard, number, takes_detour } => {
+                let oldest = self.told_reads.on_asked(real, shard, number >> LEADER_SHIFT);
+                let note = IndexNote::Reads { number, reads: self.catalogue.reads(oldest) };
+                self.outputs.push_back(Output::Note { to: shard, note, takes_detour });
+            }
+            Event::Full => self.sightings.forget_if_many(),
             Event::Tick => {
                 self.uploaders.forget_the_silent(now);
                 self.catalogue.withdraw_some_idle(now);
@@ -196,9 +215,9 @@ impl Index {
         self.jobs.iter().any(|job| job.pack == pack && !job.from.is_empty())
     }
 
-    /// For a copy, which keeps them for the next leader. That could not read all packs in use again before writers give up.
-    pub fn reads(&self, real_time: Instant) -> Vec<SoundRead> {
-        self.catalogue.reads(real_time)
+    /// For a leader that steps down.
+    pub fn into_lists(self) -> Lists {
+        self.catalogue.into_lists()
     }
 
     pub fn counts(&self) -> Counts {
@@ -206,24 +225,13 @@ impl Index {
         Counts { shared_packs: self.catalogue.pack_count() as u64, backlog: backlog as u64, ..self.counts }
     }
 
-    /// The server is short of memory.
-    pub fn on_full(&mut self) {
-        self.sightings.forget_if_many();
-    }
-
-    fn on_shared_packs(&mut self, now: Instant, packs: Vec<PackId>) {
-        self.catalogue.add_unread(now, packs);
-        self.note_names();
-    }
-
-    fn note_names(&mut self) {
-        self.reading.iter_mut().for_each(|reading| reading.has_names = true);
-    }
-
     fn is_reading(&mut self, now: Instant) -> bool {
-        let has_lists = || !self.catalogue.has_unread() && self.jobs.is_empty();
-        self.reading.take_if(|reading| reading.until <= now || reading.has_names && has_lists());
-        self.reading.is_some()
+        self.reading_since.take_if(|since| {
+            let left = self.catalogue.unread_count() + self.jobs.len();
+            let are_few = STRAGGLER_SHARE * left <= self.catalogue.pack_count();
+            left == 0 || now.since(*since) >= if are_few { STRAGGLER_WAIT } else { MAX_READING }
+        });
+        self.reading_since.is_some()
     }
 
     fn find(&mut self, now: Instant, (origin, asker): (Origin, PackId), hashes: &[ChunkHash]) {
@@ -237,13 +245,11 @@ impl Index {
         self.counts.hashes += hashes.len() as u64;
         let question =
             Question { number: self.roll_calls.next_number(), origin, asker, hashes: hashes.into() };
-        if self.is_reading(now) && !hashes.iter().all(|hash| self.catalogue.has(hash)) {
-            return self.put_off(question);
-        }
+        let is_reading = self.is_reading(now);
         let pack_of = |hash| {
             self.catalogue
                 .pack_of(hash)
-                .or_else(|| self.sightings.may_come(asker, hash).then_some(self.next_name))
+                .or_else(|| (self.sightings.may_come(asker, hash) || is_reading).then_some(self.next_name))
         };
         let mut packs = Vec::from_iter(hashes.iter().filter_map(pack_of));
         if let Origin::Copy { awaited, .. } = origin {
@@ -279,8 +285,8 @@ impl Index {
         for pack in packs.iter() {
             match self.catalogue.standing(number - 1, pack) {
                 Standing::Approved => all.approved.insert(pack),
-                Standing::Unlisted | Standing::Unknown if is_reading => all.unread.insert(pack),
-                Standing::Gone | Standing::Unknown => all.gone.insert(pack),
+                Standing::Unlisted if is_reading => all.unread.insert(pack),
+                Standing::Gone => all.gone.insert(pack),
                 Standing::Doubtful | Standing::Unlisted => {}
             }
         }
@@ -308,9 +314,12 @@ impl Index {
     }
 
     fn answer(&mut self, now: Instant, Question { number, origin, asker, hashes }: Question) {
-        let (mut has_claimed, mut positions) = (false, Vec::new());
+        let (mut has_claimed, mut positions, is_reading) = (false, Vec::new(), self.is_reading(now));
         let find = |hash| {
             self.catalogue.find(now, number, hash, &mut positions).unwrap_or_else(|| {
+                if is_reading {
+                    return Whereabouts::Coming;
+                }
                 let is_uploading = |batch| self.uploaders.is_worth_waiting_for(now, batch);
                 let (answer, is_claim) = self.sightings.ask(asker, hash, is_uploading);
                 has_claimed |= is_claim;
@@ -402,11 +411,15 @@ impl Index {
         if !self.is_reading(now) {
             let is_due = self.has_gathered(now);
             // A full copy has nothing to wait for. If it did, the interval would limit how much is shared in a second.
-            while self.jobs.len() < MAX_COPIES
+            while self.copies_under_way() < MAX_COPIES
                 && (is_due || self.sightings.wanted_count() >= MAX_COPY_SOURCES)
                 && self.start_copy(now)
             {}
         }
+    }
+
+    fn copies_under_way(&self) -> usize {
+        self.jobs.iter().filter(|job| !job.from.is_empty()).count()
     }
 
     fn has_gathered(&self, now: Instant) -> bool {
@@ -569,7 +582,6 @@ impl Index {
             self.on_damaged(now, pack, list);
         }
         self.repairs.on_round();
-        self.note_names();
         // A new leader may have heard of the damage before it heard of the pack.
         self.repairs.damaged().for_each(|pack| self.catalogue.condemn(now, pack));
         let due = self.catalogue.to_spare(now).map(|spared| Retired::all_before(self.next_name, spared));

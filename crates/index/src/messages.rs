@@ -40,8 +40,6 @@ pub enum Event<'a> {
     Suspect(PackId),
     /// Ends an [`Output::Job`], with the list of the shared `pack` unless it failed, and the stamp of one that it has written.
     Listed { pack: PackId, list: Option<Vec<Chunk>>, stamp: Option<PackStamp> },
-    /// Ends an [`Output::ListSharedPacks`], with those that are not retired.
-    SharedPacks(Vec<PackId>),
     /// Ends an [`Output::Check`].
     Checked { pack: PackId, health: Health },
     /// Ends an [`Output::RollCall`], with the stamp of each pack that is there, unless it failed.
@@ -54,6 +52,10 @@ pub enum Event<'a> {
     Copied { number: u64, pack: Option<(Vec<Chunk>, PackStamp)> },
     /// The same, for a pack that it was to read.
     Read { number: u64, is_sound: bool },
+    /// A copy's [`IndexNote::AskReads`]. The next leader could not read all packs in use again before writers give up.
+    AskReads { shard: ShardId, number: u64, takes_detour: bool },
+    /// The server is short of memory.
+    Full,
     /// Time has passed.
     Tick,
     /// All shared packs that a collector has found in the store. Without this none is ever retired.
@@ -80,7 +82,6 @@ pub enum Output {
     },
     /// Log that the store has confirmed this shared pack.
     Confirmed(PackId),
-    ListSharedPacks,
     Check(Checkup),
     RollCall(RollCall),
     /// Write an object of this size, and delete it.

@@ -58,11 +58,18 @@ impl Read {
 enum NextRead {
     #[default]
     Unasked,
-    Queued,
+    Queued(Haste),
     UnderWay(Read),
     Failed {
         at: Instant,
     },
+}
+
+/// Whether writers wait for a read.
+#[derive(Clone, Copy, PartialEq, PartialOrd)]
+pub(crate) enum Haste {
+    Ahead,
+    Awaited,
 }
 
 impl Soundness {
@@ -79,6 +86,10 @@ impl Soundness {
     pub(crate) fn inherit(&mut self, at: Instant, read: SoundRead) {
         if self.last_read.is_none_or(|it| read.age < it.age(at)) {
             self.last_read = Some(Read { began: at, earlier: read.age, stamp: read.stamp });
+            // The next question decides anew.
+            if self.is_queued() {
+                (self.next_read, self.awaited_since) = (NextRead::Unasked, None);
+            }
         }
     }
 
@@ -97,28 +108,31 @@ impl Soundness {
         &mut self,
         now: Instant,
         question: u64,
-        queue: impl FnOnce(),
+        queue: impl FnOnce(Haste),
     ) -> Option<Whereabouts> {
         let Some((_, stamp)) = self.listed.filter(|&(number, _)| number > question) else {
             return Some(Whereabouts::Coming);
         };
         let pause = self.asked_at.replace(now).map(|at| now.since(at));
-        let pause = pause.or(self.last_read.map(|it| it.age(now))).unwrap_or_default();
+        // The age of an inherited read is no pause. Half of all packs in use would be read again right after each election.
+        let pause = pause.or(self.last_read.map(|it| now.since(it.began))).unwrap_or_default();
         self.longest_pause = self.longest_pause.max(pause);
         let due_after = (TRUSTED_FOR - TIME_TO_READ).saturating_sub(self.longest_pause.saturating_mul(2));
         let read = self.last_read.filter(|it| it.stamp == stamp || probe::planted(Bug::IgnoreRollCall));
         let is_read_within =
             |limit| read.is_some_and(|it| it.age(now) < limit || probe::planted(Bug::TrustOldRead));
+        let haste = if is_read_within(TRUSTED_FOR) { Haste::Ahead } else { Haste::Awaited };
         let may_queue = match self.next_read {
             NextRead::Unasked => true,
-            NextRead::Queued | NextRead::UnderWay(_) => false,
+            NextRead::Queued(before) => before < haste,
+            NextRead::UnderWay(_) => false,
             NextRead::Failed { at } => now.since(at) >= RETRY_AFTER,
         };
         if may_queue && !is_read_within(due_after.max(EARLIEST_REREAD)) {
-            self.next_read = NextRead::Queued;
-            queue();
+            self.next_read = NextRead::Queued(haste);
+            queue(haste);
         }
-        if is_read_within(TRUSTED_FOR) {
+        if haste == Haste::Ahead {
             return None;
         }
         let is_worth_waiting = now.since(*self.awaited_since.get_or_insert(now)) < MAX_WAIT
@@ -128,11 +142,11 @@ impl Soundness {
 
     /// The reads before this pack's are getting on. Uploads in their place would only take the store from them.
     pub(crate) fn on_queue_moved(&mut self) {
-        self.awaited_since.take_if(|_| matches!(self.next_read, NextRead::Queued));
+        self.awaited_since.take_if(|_| matches!(self.next_read, NextRead::Queued(_)));
     }
 
     pub(crate) fn is_queued(&self) -> bool {
-        matches!(self.next_read, NextRead::Queued)
+        matches!(self.next_read, NextRead::Queued(_))
     }
 
     /// A checkup begins, for any reason.
@@ -159,8 +173,9 @@ impl Soundness {
 /// The reads that questions have asked for.
 #[derive(Default)]
 pub(crate) struct Rereads {
-    /// No pack is queued again before its turn.
-    queued: VecDeque<PackId>,
+    /// Those that writers wait for go first. A pack is queued again only if it has become one of those, or a read has been inherited.
+    awaited: VecDeque<PackId>,
+    ahead: VecDeque<PackId>,
     /// With their sizes.
     under_way: BTreeMap<PackId, u64>,
     errands: BTreeSet<PackId>,
@@ -169,8 +184,8 @@ pub(crate) struct Rereads {
 }
 
 impl Rereads {
-    pub(crate) fn queue(&mut self, pack: PackId) {
-        self.queued.push_back(pack);
+    pub(crate) fn queue(&mut self, pack: PackId, haste: Haste) {
+        if haste == Haste::Awaited { &mut self.awaited } else { &mut self.ahead }.push_back(pack);
     }
 
     /// A read has found its pack sound. Returns the packs to tell of that, which is none if they were told within a second.
@@ -179,7 +194,7 @@ impl Rereads {
             return Vec::new();
         }
         self.moved_at = now;
-        self.queued.iter().copied().collect()
+        self.awaited.iter().copied().collect()
     }
 
     pub(crate) fn under_way_count(&self) -> usize {
@@ -187,17 +202,16 @@ impl Rereads {
     }
 
     pub(crate) fn queued_count(&self) -> usize {
-        self.queued.len()
+        self.awaited.len() + self.ahead.len()
     }
 
     /// The next to read, if there is room. `size` has none for a pack that no longer needs it.
     pub(crate) fn start(&mut self, size: impl Fn(PackId) -> Option<u64>) -> Option<PackId> {
-        while !self.queued.is_empty()
-            && self.errands.len() < MAX_ERRANDS
+        while self.errands.len() < MAX_ERRANDS
             && self.under_way.len() < MAX_REREADS
             && self.under_way.values().sum::<u64>() < MAX_REREAD_BYTES
         {
-            let pack = self.queued.pop_front()?;
+            let pack = self.awaited.pop_front().or_else(|| self.ahead.pop_front())?;
             if let Some(bytes) = size(pack) {
                 self.under_way.insert(pack, bytes);
                 return Some(pack);

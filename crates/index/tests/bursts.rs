@@ -1,4 +1,4 @@
-//! An index that is asked more than its thread can answer between two heartbeats.
+//! An index that is asked more than its thread can answer between two ticks.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -27,8 +27,7 @@ impl Rig {
         let (now, pack) = (Instant::default(), PackId::shared(1, 0));
         let hashes = Vec::from_iter((0..HASHES).map(|n| ChunkHash::of([&n.to_le_bytes()[..]])));
         let list = (0..).zip(&hashes).map(|(offset, &hash)| Chunk { hash, offset, len: 1 }).collect();
-        let mut index = Index::new(Times { serving: now, real: now }, 2, 0, config);
-        index.handle(Times { serving: now, real: now }, Event::SharedPacks(vec![pack]));
+        let mut index = Index::new(Times { serving: now, real: now }, 2, 0, config, [(pack, None)].into());
         let mut outputs = std::iter::from_fn(|| index.poll_output());
         assert!(outputs.any(|it| matches!(it, Output::Job(IndexJob::ReadList(_)))));
         let mut rig = Rig { index, now, pack, hashes, calls: Vec::new() };

@@ -112,6 +112,8 @@ pub enum Bug {
     TrustOldRead,
     /// Saved: a copy of the index sends clients to a pack that it remembers, whatever the index says of that.
     TrustCopyOfIndex,
+    /// Saved: a new index takes a pack for sound because it has read that pack's list as a standby.
+    TrustStandbysList,
     /// The extents that a batch adds to an existing file are left out of what the collector is told.
     HideGainedExtents,
     /// Saved: a shard applies a batch that points into a retired pack.
@@ -278,6 +280,7 @@ impl Bug {
         Bug::IgnoreRollCall,
         Bug::TrustOldRead,
         Bug::TrustCopyOfIndex,
+        Bug::TrustStandbysList,
         Bug::HideGainedExtents,
         Bug::PointIntoRetiredPack,
         Bug::CollectBeforeAllRetire,

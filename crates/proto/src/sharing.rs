@@ -134,7 +134,7 @@ pub enum Errand {
 
 impl IndexNote {
     /// The memory that its lists take.
-    pub(crate) fn bulk_bytes(&self) -> usize {
+    pub fn bulk_bytes(&self) -> usize {
         match self {
             IndexNote::Find { hashes, .. } => size_of_val(&hashes[..]),
             IndexNote::Found { whereabouts, .. } => size_of_val(&whereabouts[..]),

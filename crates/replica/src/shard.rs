@@ -3,11 +3,10 @@
 use std::error::Error;
 use std::time::Duration;
 
-use deputy_proto::{
-    Chunk, Format, Health, Instant, Moment, Note, PackId, PackStamp, Principal, Request, RouteNews, ServerId,
-    ShardId,
+use deputy_proto::{Format, Instant, Moment, Note, PackId, Principal, Request, RouteNews, ServerId, ShardId};
+use deputy_shard::{
+    Config, ConnId, IndexNews, IndexOutcome, Output, Reachability, Shard, Snapshot, StoreTest,
 };
-use deputy_shard::{Config, ConnId, Output, Reachability, Shard, Snapshot, StoreTest};
 
 use crate::machine::Machine;
 
@@ -20,11 +19,8 @@ pub enum ShardInput {
     Receipt(ConnId),
     Backlog(ConnId),
     StoreTested { test: StoreTest, has_passed: bool },
-    Listed { pack: PackId, list: Option<Vec<Chunk>>, stamp: Option<PackStamp> },
-    SharedPacks(Vec<PackId>),
-    Checked { pack: PackId, health: Health },
-    Called { number: u64, stamps: Option<Vec<Option<PackStamp>>> },
-    Timed { number: u64 },
+    ErrandEnded(IndexOutcome),
+    FromIndex(IndexNews),
     Shelved { pack: PackId, is_durable: bool },
 }
 
@@ -177,11 +173,8 @@ impl Machine for Shard {
                 self.relay(from, note, hops);
             }
             ShardInput::StoreTested { test, has_passed } => self.on_store_tested(now, test, has_passed),
-            ShardInput::Listed { pack, list, stamp } => self.on_listed(pack, list, stamp),
-            ShardInput::SharedPacks(packs) => self.on_shared_packs(packs),
-            ShardInput::Checked { pack, health } => self.on_checked(pack, health),
-            ShardInput::Called { number, stamps } => self.on_called(number, stamps),
-            ShardInput::Timed { number } => self.on_timed(number),
+            ShardInput::ErrandEnded(outcome) => self.on_errand_ended(outcome),
+            ShardInput::FromIndex(news) => self.on_index_news(news),
             ShardInput::Shelved { pack, is_durable } => self.on_shelved(pack, is_durable),
             ShardInput::Disconnect(conn) => self.on_disconnect(conn),
             ShardInput::SlowRoute(conn) => self.on_slow_route(conn),

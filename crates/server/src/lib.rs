@@ -32,6 +32,7 @@ mod formats;
 mod growth;
 mod herald;
 mod history;
+mod index_thread;
 mod jobs;
 mod listening;
 mod mailboxes;

@@ -4,7 +4,6 @@ use std::time::{Duration, Instant};
 
 use deputy_net::{BlockingLink, Link, Role, Roster};
 use deputy_proto::{ServerId, Stamp};
-use deputy_replica::ShardInput;
 use tracing::{debug, warn};
 
 use crate::mailboxes::Mail;
@@ -75,8 +74,7 @@ fn deliver(shared: &Shared, peer: ServerId, frame: PeerFrame) {
         PeerFrame::Founders(founders) => crate::growth::found(shared, founders),
         PeerFrame::Note { from, to, note, hops } => {
             if let Some(shard) = shared.shard(to) {
-                let bytes = note.bulk_bytes();
-                shard.offer(ShardInput::Note { from, note, hops }, bytes);
+                shared.index.deliver(shard, (from, to), note, hops);
             }
         }
         PeerFrame::Census { shard, census, may_relay } => {

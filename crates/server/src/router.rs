@@ -1,17 +1,18 @@
-//! Where one replica's output goes. This runs on the shard's thread, so it only gathers and hands over.
+//! Where one replica's output goes. This runs on the shard's thread, or on its index's, so it only gathers and hands over.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use deputy_collector::Sharer;
 use deputy_home::{Lead, TICK};
-use deputy_proto::{Checkup, Note, ServerId, ShardId};
+use deputy_proto::{Checkup, INDEX_SHARD, Note, ServerId, ShardId};
 use deputy_replica::{NoteRoutes, PeerMessage, ShardInput};
 use deputy_replica_host::{Handle, Sink};
-use deputy_shard::{IndexJob, Output, Shard};
+use deputy_shard::{IndexInput, IndexJob, IndexOutcome, Output, Shard};
 use deputy_store::{Store, StoreTester};
 use tracing::{debug, error, warn};
 
+use crate::index_thread::IndexHandle;
 use crate::mailboxes::{Mail, Mailboxes, Replies};
 use crate::peers::{PeerFrame, Peers};
 use crate::replicas::Replicas;
@@ -24,6 +25,7 @@ pub(crate) struct Router {
     waits: Arc<Waits>,
     peers: Arc<Peers>,
     siblings: Replicas,
+    index: Arc<IndexHandle>,
     store: Store,
     tester: StoreTester,
     sharer: Sharer,
@@ -40,7 +42,7 @@ impl Router {
         mailboxes: Arc<Mailboxes>,
         waits: Arc<Waits>,
         peers: Arc<Peers>,
-        siblings: Replicas,
+        (siblings, index): (Replicas, Arc<IndexHandle>),
         store: Store,
     ) -> Router {
         let replies = Replies::new(mailboxes.clone());
@@ -51,6 +53,7 @@ impl Router {
             waits,
             peers,
             siblings,
+            index,
             sharer: Sharer(store.clone()),
             tester: StoreTester::new(store.clone(), shard, server),
             store,
@@ -68,8 +71,7 @@ impl Router {
             if server != self.server {
                 self.frames.push((server, PeerFrame::Note { from, to, note, hops: Shard::NOTE_HOPS }));
             } else if let Some(sibling) = sibling {
-                let bytes = note.bulk_bytes();
-                sibling.offer(ShardInput::Note { from, note, hops: 0 }, bytes);
+                self.index.deliver(sibling, (from, to), note, 0);
             }
         }
     }
@@ -80,13 +82,16 @@ impl Router {
         move |result| siblings[index].submit([input(result)], 0)
     }
 
-    /// The same for the index. All shards' writers wait for that, so it must not wait behind this shard's own backlog.
-    fn answer_index<T, F: FnOnce(T) -> ShardInput + Send>(
+    /// The same for the index, or a copy of it. All shards' writers wait for that, so it must not wait behind this shard's own backlog.
+    fn answer_index<T, F: FnOnce(T) -> IndexOutcome + Send>(
         &self,
-        input: F,
+        outcome: F,
     ) -> impl FnOnce(T) + Send + use<T, F> {
-        let (siblings, index) = (self.siblings.clone(), usize::from(self.shard.0));
-        move |result| siblings[index].answer(input(result))
+        let (siblings, index, shard) = (self.siblings.clone(), self.index.clone(), self.shard);
+        move |result| match shard {
+            INDEX_SHARD => index.send(IndexInput::Outcome(outcome(result))),
+            _ => siblings[usize::from(shard.0)].answer(ShardInput::ErrandEnded(outcome(result))),
+        }
     }
 }
 
@@ -111,22 +116,25 @@ impl Sink<Shard> for Router {
                 pack,
                 self.answer_index(move |copied: Option<_>| {
                     let (list, stamp) = copied.unzip();
-                    ShardInput::Listed { pack, list, stamp }
+                    IndexOutcome::Listed { pack, list, stamp }
                 }),
             ),
             Output::Index(IndexJob::ReadList(pack)) => self.sharer.read_list(
                 pack,
-                self.answer_index(move |list| ShardInput::Listed { pack, list, stamp: None }),
+                self.answer_index(move |list| IndexOutcome::Listed { pack, list, stamp: None }),
             ),
-            Output::ListSharedPacks => self.sharer.list_packs(self.answer_index(ShardInput::SharedPacks)),
+            Output::ToIndex(input) => self.index.send(input),
+            Output::FromIndex(news) => {
+                self.siblings[usize::from(self.shard.0)].answer(ShardInput::FromIndex(news))
+            }
             Output::Check(checkup @ Checkup { pack, .. }) => self
                 .sharer
-                .check(checkup, self.answer_index(move |health| ShardInput::Checked { pack, health })),
+                .check(checkup, self.answer_index(move |health| IndexOutcome::Checked { pack, health })),
             Output::RollCall(deputy_proto::RollCall { number, packs }) => self
                 .sharer
-                .call_roll(packs, self.answer_index(move |stamps| ShardInput::Called { number, stamps })),
+                .call_roll(packs, self.answer_index(move |stamps| IndexOutcome::Called { number, stamps })),
             Output::TimeStore { number, bytes } => {
-                self.tester.test(bytes, self.answer_index(move |_| ShardInput::Timed { number }))
+                self.tester.test(bytes, self.answer_index(move |_| IndexOutcome::Timed { number }))
             }
             Output::Shelve { pack, is_first, contents } => self.store.shelve(
                 pack,
@@ -200,7 +208,7 @@ mod tests {
                 mailboxes.clone(),
                 waits.clone(),
                 peers.clone(),
-                Replicas::default(),
+                (Replicas::default(), IndexHandle::new().0),
                 store.clone(),
             )
         });

@@ -23,6 +23,7 @@ use crate::capacity::Capacity;
 use crate::counters::Counters;
 use crate::formats::Formats;
 use crate::history::Marks;
+use crate::index_thread::IndexHandle;
 use crate::mailboxes::Mailboxes;
 use crate::membership::Membership;
 use crate::peers::Peers;
@@ -44,6 +45,7 @@ pub(crate) struct Shared {
     pub(crate) client_credentials: PathBuf,
     /// A replica of every shard. One that is no member holds no data, and sends clients on to the leader.
     pub(crate) shards: Replicas,
+    pub(crate) index: Arc<IndexHandle>,
     /// How many the cluster began with.
     pub(crate) first_shards: u16,
     /// Other servers know of so many.

@@ -5,6 +5,7 @@ use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
 use deputy_admin::{ServerStatus, ShardStatus};
+use deputy_proto::INDEX_SHARD;
 use deputy_replica::{Role, Waiting};
 use deputy_shard::AuditId;
 use rustix::time::{ClockId, clock_gettime};
@@ -29,8 +30,11 @@ pub(crate) fn gather(shared: &Shared) -> ServerStatus {
     let shards =
         shared.shards.iter().zip(pending).zip(&shared.damaged_packs).map(|((shard, answered), damaged)| {
             let answer = answered.recv_timeout(deadline.saturating_duration_since(Instant::now()));
-            let (mut replica, core, obstacles, digests) =
+            let (mut replica, mut core, obstacles, digests) =
                 answer.unwrap_or_else(|_| (shard.status(), None, Vec::new(), Vec::new()));
+            if let Some(core) = core.as_mut().filter(|_| replica.shard == INDEX_SHARD) {
+                core.index = shared.index.counts();
+            }
             let stamps = shared.marks.stamps();
             if !stamps.may_hear_peers()
                 && !stamps.has_gone_back()

@@ -4,20 +4,20 @@ use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use deputy_index::Event;
 use deputy_liveness::{Liveness, Lookout, Reachability};
 use deputy_namespace::Namespace;
 use deputy_proto::probe::{self, Bug};
 use deputy_proto::{
-    Chunk, Extent, Format, Health, Ino, Instant, Intent, Mode, Moment, Note, PackHolds, PackId, PackStamp,
-    Principal, Query, QueryId, Reply, Request, Retired, ServerId, SessionId, ShardCount, ShardId, Space,
-    Spaces, Span, Stock, decode, encode,
+    Extent, Format, INDEX_SHARD, Ino, Instant, Intent, Mode, Moment, Note, PackHolds, PackId, Principal,
+    Query, QueryId, Reply, Request, Retired, ServerId, SessionId, ShardCount, ShardId, Space, Spaces, Span,
+    Stock, decode, encode,
 };
 
 use crate::audit::{Audits, Capture, marks_in};
 use crate::config::Config;
 use crate::doubt::{Claims, Doubt};
 use crate::entry::{AuditId, Entry, Mark, Repair};
+use crate::index_messages::{IndexInput, IndexNews, IndexOutcome, LoggedPacks};
 use crate::leader::{Headroom, Leader, Load, View};
 use crate::name_waits::NameWaits;
 use crate::outbox::Outbox;
@@ -52,6 +52,8 @@ pub struct Shard {
     doubt: Doubt,
     prepared_at_survey: Vec<Extent>,
     surveys: Surveys,
+    /// What the index's service has been told, since this replica last led.
+    briefed: Option<LoggedPacks>,
 }
 
 impl Shard {
@@ -83,6 +85,7 @@ impl Shard {
             audits: Audits::default(),
             doubt: Doubt::default(),
             prepared_at_survey: Vec::new(),
+            briefed: None,
         }
     }
 
@@ -130,6 +133,7 @@ impl Shard {
     /// `era` must have risen if committed entries may have been given up since the last leader.
     pub fn lead(&mut self, now: Instant, era: u64) {
         self.follow(None);
+        self.briefed = None;
         let cold_start_at = (era > self.state.era()).then(|| self.state.time()).or(self.cold_start_at);
         let Shard { config, headroom, lookout, state, outputs, .. } = self;
         self.leader = Some(Leader::new(now, era, *config, *headroom, lookout, state, outputs));
@@ -156,6 +160,7 @@ impl Shard {
             former.resign(leader, &mut self.outputs);
             self.state.end_surveys();
             self.surveys.on_resigned();
+            self.brief_standby();
         }
     }
 
@@ -230,15 +235,28 @@ impl Shard {
         }
     }
 
-    /// Ends an [`Output::Index`], with the list of the shared `pack` unless it failed, and the stamp of one that it has written.
-    pub fn on_listed(&mut self, pack: PackId, list: Option<Vec<Chunk>>, stamp: Option<PackStamp>) {
-        self.tell_index(Event::Listed { pack, list, stamp });
+    /// Ends work in the store that its copy of the index has asked for.
+    pub fn on_errand_ended(&mut self, outcome: IndexOutcome) {
+        if let Some(leader) = &mut self.leader {
+            leader.on_errand_ended(outcome, &mut self.outputs);
+        }
     }
 
-    /// Ends an [`Output::ListSharedPacks`], with none if it failed.
-    pub fn on_shared_packs(&mut self, mut packs: Vec<PackId>) {
-        packs.retain(|&pack| !self.state.retired().contains(pack));
-        self.tell_index(Event::SharedPacks(packs));
+    pub fn on_index_news(&mut self, news: IndexNews) {
+        if let Some(leader) = &mut self.leader {
+            leader.on_index_news(news, &self.state);
+        }
+    }
+
+    /// Tells the index's service that this replica does not lead, and which shared packs there are, if either is news.
+    fn brief_standby(&mut self) {
+        if self.config.id == INDEX_SHARD
+            && let packs = self.state.logged_packs()
+            && !self.briefed.as_ref().is_some_and(|it| it.is_same_as(&packs))
+        {
+            self.briefed = Some(packs.clone());
+            self.outputs.push_back(Output::ToIndex(IndexInput::Follow(packs)));
+        }
     }
 
     /// Ends an [`Output::Shelve`].
@@ -248,31 +266,10 @@ impl Shard {
         }
     }
 
-    /// Ends an [`Output::Check`].
-    pub fn on_checked(&mut self, pack: PackId, health: Health) {
-        self.tell_index(Event::Checked { pack, health });
-    }
-
-    /// Ends an [`Output::RollCall`], with the stamp of each pack that is there, unless it failed.
-    pub fn on_called(&mut self, number: u64, stamps: Option<Vec<Option<PackStamp>>>) {
-        self.tell_index(Event::Called { number, stamps });
-    }
-
-    /// Ends an [`Output::TimeStore`].
-    pub fn on_timed(&mut self, number: u64) {
-        self.tell_index(Event::Timed { number });
-    }
-
-    fn tell_index(&mut self, event: Event<'_>) {
-        if let Some(leader) = &mut self.leader {
-            leader.tell_index(event, &self.state, &mut self.outputs);
-        }
-    }
-
     /// Has the index check a shared pack that somebody could not read, if this replica leads.
     pub fn suspect(&mut self, pack: PackId) {
         if let Some(leader) = &mut self.leader {
-            leader.suspect(pack, &self.state, &mut self.outputs);
+            leader.suspect(pack, &mut self.outputs);
         }
     }
 
@@ -439,6 +436,8 @@ impl Shard {
             leader.take_growth_step(self.marked_shards, &self.state);
             // Nobody calls `propose` during a transfer of leadership.
             self.outbox.end_round_if_due(now, leader.has_entries_in_flight());
+        } else {
+            self.brief_standby();
         }
     }
 

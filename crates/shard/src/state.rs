@@ -5,7 +5,6 @@
 //! and sessions), in `stream` (a client's records), in `two_phase` (changes that span shards) and in `forfeit` (silent readers).
 
 mod bundles;
-mod confirmed;
 mod early_grants;
 mod era_names;
 mod events;
@@ -53,7 +52,6 @@ use deputy_proto::{
 use serde::{Deserialize, Serialize};
 
 use self::bundles::Bundles;
-use self::confirmed::ConfirmedPacks;
 use self::era_names::EraNames;
 pub(crate) use self::events::{Closing, Event, Events};
 use self::growth::Growth;
@@ -77,7 +75,9 @@ pub use self::survey::Survey;
 use self::txns::Txns;
 pub use self::verdicts::ApplyError;
 use self::verdicts::Verdicts;
+use crate::confirmed::ConfirmedPacks;
 use crate::entry::{Basis, Command, Decision, Entry, Mark};
+use crate::index_messages::LoggedPacks;
 use crate::limits::Limits;
 use crate::output::{ConnId, EvictionReason, Output};
 use crate::right::Right;
@@ -281,8 +281,12 @@ impl State {
         &self.txns
     }
 
-    pub(crate) fn confirmed_packs(&self) -> &ConfirmedPacks {
-        &self.confirmed_packs
+    pub(crate) fn logged_packs(&self) -> LoggedPacks {
+        LoggedPacks {
+            era: self.era(),
+            confirmed: self.confirmed_packs.clone(),
+            retired: self.retired.clone(),
+        }
     }
 
     pub(crate) fn loans(&self) -> &Loans {

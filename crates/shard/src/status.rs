@@ -54,7 +54,7 @@ pub struct Status {
     /// The packs of small writes that it keeps, and their memory.
     pub resident_packs: u64,
     pub resident_bytes: u64,
-    /// Zero unless this replica has the index.
+    /// Its server fills these in, from the [`IndexService`](crate::IndexService). Zero unless that is leading.
     pub index: deputy_index::Counts,
     /// Only for its own server's metrics.
     #[serde(skip)]
@@ -124,7 +124,7 @@ impl Status {
             queued_bytes: leader.map_or(0, Leader::queued_bytes) as u64,
             resident_packs: state.residents().len() as u64,
             resident_bytes: state.residents().memory_bytes() as u64,
-            index: leader.and_then(Leader::index_counts).unwrap_or_default(),
+            index: Default::default(),
             names,
         }
     }

@@ -97,6 +97,7 @@ pub(crate) struct Store {
     pub uploaded_bytes: usize,
     /// How often a server has read a shared pack through.
     pub checkups: usize,
+    pub list_reads: usize,
     pub is_stalled: bool,
     pub has_long_tail: bool,
     /// Its throttle is so tight that a sync may take any time.

@@ -33,6 +33,7 @@ struct Mount {
 /// A shard's leader, whose entries commit at once.
 struct Leader {
     core: Shard,
+    index: deputy_shard::IndexService,
     config: deputy_shard::Config,
     log: Vec<Vec<u8>>,
 }
@@ -42,7 +43,7 @@ impl Leader {
         let mut core = Shard::new(config);
         log.iter().for_each(|entry| core.apply(now, entry).expect("the log replays"));
         core.lead(now, 0);
-        Leader { core, config, log }
+        Leader { core, index: Default::default(), config, log }
     }
 }
 
@@ -300,7 +301,8 @@ impl Cluster {
 
     /// Gives a shard one input, commits what it proposes, and does what it asks in return.
     fn drive_shard(&mut self, shard: ShardId, input: impl FnOnce(&mut Shard, Instant)) {
-        let (Leader { core, log, .. }, node) = (&mut self.leaders[usize::from(shard.0)], Node::Shard(shard));
+        let (Leader { core, index, log, .. }, node) =
+            (&mut self.leaders[usize::from(shard.0)], Node::Shard(shard));
         input(core, self.now);
         // There is no other replica to wait for.
         core.on_heartbeat();
@@ -311,7 +313,14 @@ impl Cluster {
             core.apply(self.now, &entry).expect("a leader's own entry applies");
             log.push(entry);
         }
-        for output in std::iter::from_fn(|| core.poll_output()).collect::<Vec<_>>() {
+        let mut outputs = Vec::new();
+        while let Some(output) = index.poll_output().or_else(|| core.poll_output()) {
+            match output {
+                Output::ToIndex(input) => index.on_input(self.now, input),
+                output => outputs.push(output),
+            }
+        }
+        for output in outputs {
             match output {
                 Output::Reply { conn, reply } => {
                     if let Some(client) = self.client_on(conn) {
@@ -321,7 +330,7 @@ impl Cluster {
                 Output::Note { to, note } => {
                     self.send(node, Node::Shard(to), Message::Note { from: shard, to, note })
                 }
-                Output::ListSharedPacks => {}
+                Output::ToIndex(_) | Output::FromIndex(_) => unreachable!("no script shares a pack"),
                 Output::Index(job) => unreachable!("no script writes the same bytes twice: {job:?}"),
                 Output::Shelve { pack, .. } => unreachable!("no script has resident bytes: {pack}"),
                 Output::Check(checkup) => unreachable!("no script damages a pack: {checkup:?}"),

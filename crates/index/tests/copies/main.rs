@@ -194,20 +194,87 @@ fn a_slow_lane_of_the_store_holds_up_no_question_about_another() {
 
 /// Every batch of a farm has some new bytes.
 #[test]
-#[should_panic(expected = "known issue: a new index puts every writer off")]
 fn a_new_index_that_lacks_one_list_answers_for_the_chunks_that_it_knows() {
-    let first_answer = |chunks: &[(u32, u32)]| {
-        let mut rig = Rig::new(1, 4, 10);
+    // It waits longer for a list that is a large share of all.
+    for (packs, answer) in [(4, Whereabouts::Coming), (16, Whereabouts::Unknown)] {
+        let mut rig = Rig::new(1, packs, 10);
         rig.slow_pack = Some((pack(3), secs(8)));
         rig.elect();
         rig.run_for(secs(1));
-        rig.find(chunks).0[0]
-    };
-    let (known, new) = ((0, 0), (7, 7));
-    assert_eq!([first_answer(&[known])], *places(&[known]));
-    assert_ne!(
-        first_answer(&[known, new]),
-        Whereabouts::Unread,
-        "known issue: a new index puts every writer off"
-    );
+        assert_eq!(rig.find(&[(0, 0), (77, 7)]).0, [places(&[(0, 0)])[0], answer]);
+    }
+}
+
+#[test]
+fn a_standby_that_is_elected_answers_after_one_roll_call_and_repeats_no_read_that_is_a_few_seconds_old() {
+    let (mut rig, chunks) = warm(40);
+    // All packs are read again.
+    rig.replaced.extend((0..40).map(pack));
+    for _ in 0..3 {
+        rig.run_for(secs(1));
+        assert_eq!(rig.find(&chunks).0, places(&chunks));
+    }
+    (rig.has_standby, rig.listing_time) = (true, secs(8));
+    let (began, before) = (rig.now, rig.reads);
+    rig.elect();
+    let answer = rig.find(&[&chunks[..], &[(77, 7)]].concat()).0;
+    assert_eq!(answer, [places(&chunks), vec![Whereabouts::Unknown]].concat());
+    assert_eq!((rig.now.since(began), rig.reads - before), (rig.roll_call_time, 0));
+}
+
+#[test]
+fn an_election_has_no_busy_pack_read_before_its_time() {
+    let (mut rig, chunks) = warm(40);
+    let end = rig.now + secs(180);
+    while rig.now < end {
+        rig.run_for(secs(1));
+        // A scrub takes only packs that have been used, and one that the copy is not asked for keeps its old read.
+        rig.find(&chunks[..1]);
+    }
+    rig.has_standby = true;
+    rig.elect();
+    let before = rig.reads;
+    assert_eq!((rig.find(&chunks).0, rig.reads - before), (places(&chunks), 0));
+}
+
+#[test]
+fn a_standbys_list_sends_nobody_to_a_pack_that_is_lost_or_replaced_or_has_not_lately_been_read() {
+    for harm in ["lose", "replace", "wait"] {
+        let (mut rig, chunks) = warm(1);
+        (rig.has_standby, rig.read_time) = (true, 2 * SHARING_WINDOW);
+        if harm == "wait" {
+            rig.run_for(SHARING_WINDOW);
+        }
+        rig.elect();
+        match harm {
+            "lose" => _ = rig.store.remove(&pack(0)),
+            "replace" => _ = rig.replaced.insert(pack(0)),
+            _ => {}
+        }
+        assert!(rig.find(&chunks).0.iter().all(|it| it.pack().is_none()), "{harm}");
+    }
+}
+
+#[test]
+fn a_busy_copy_is_told_of_an_old_read_only_a_few_times_a_minute() {
+    let (mut rig, chunks) = warm(40);
+    rig.run_for(secs(10));
+    let (before, end) = (rig.told_reads, rig.now + secs(40));
+    while rig.now < end {
+        rig.find(&chunks);
+    }
+    assert!((40..=3 * 40).contains(&(rig.told_reads - before)), "{}", rig.told_reads - before);
+}
+
+#[test]
+fn a_read_that_writers_wait_for_passes_those_that_are_only_due() {
+    let (mut rig, chunks) = warm(400);
+    rig.run_for(secs(130));
+    rig.read_time = 16 * TICK;
+    assert_eq!(rig.find(&chunks[..3990]).0, places(&chunks[..3990]));
+    rig.replaced.insert(pack(399));
+    assert_eq!(rig.find(&chunks[3990..]).0, [Whereabouts::Coming; 10]);
+    rig.run_for(2 * rig.read_time);
+    assert_eq!(rig.find(&chunks[3990..]).0, places(&chunks[3990..]));
+    assert!(rig.index.counts().backlog > 0, "all reads have had their turn");
 }

@@ -26,10 +26,14 @@ pub(crate) struct Rig {
     pub(crate) roll_call_time: Duration,
     pub(crate) read_time: Duration,
     pub(crate) listing_time: Duration,
+    /// Whether a new leader has the lists already.
+    pub(crate) has_standby: bool,
     /// Its list, and any roll call that has it, take so much longer.
     pub(crate) slow_pack: Option<(PackId, Duration)>,
     /// How many packs have been read through.
     pub(crate) reads: usize,
+    /// How many reads copies have been told of.
+    pub(crate) told_reads: usize,
     /// Results from the store, each with when it comes.
     results: Vec<(Instant, Event<'static>)>,
     /// Those for the index, each with its copy and whether it takes a detour.
@@ -67,7 +71,7 @@ impl Rig {
             |pack| (0..chunks).map(|at| Chunk { hash: hash((pack, at)), offset: at, len: 1 }).collect();
         let now = Instant::default();
         let mut rig = Rig {
-            index: Index::new(Times { serving: now, real: now }, 1, 0, CONFIG),
+            index: Index::new(Times { serving: now, real: now }, 1, 0, CONFIG, Default::default()),
             leader: 1,
             copies: (0..copies).map(|_| IndexCopy::new(1, CONFIG.grace)).collect(),
             now,
@@ -76,8 +80,10 @@ impl Rig {
             roll_call_time: 3 * TICK,
             read_time: Duration::ZERO,
             listing_time: TICK,
+            has_standby: false,
             slow_pack: None,
             reads: 0,
+            told_reads: 0,
             results: Vec::new(),
             inbox: VecDeque::new(),
             notes: 0,
@@ -92,7 +98,7 @@ impl Rig {
         rig
     }
 
-    /// The new index has the names and the lists of the packs after the `listing_time`.
+    /// The new index has the lists of the packs after the `listing_time`.
     pub(crate) fn elect(&mut self) {
         self.elect_unannounced();
         (self.copies.iter_mut()).for_each(|copy| copy.on_started(self.now, self.leader));
@@ -102,7 +108,9 @@ impl Rig {
     /// The copies hear nothing of it.
     pub(crate) fn elect_unannounced(&mut self) {
         self.leader += 1;
-        self.index = Index::new(Times { serving: self.now, real: self.now }, self.leader, 0, CONFIG);
+        let lists = self.store.iter().map(|(&pack, list)| (pack, self.has_standby.then(|| list.clone())));
+        self.index =
+            Index::new(Times { serving: self.now, real: self.now }, self.leader, 0, CONFIG, lists.collect());
         self.results.clear();
         self.settle();
     }
@@ -200,7 +208,7 @@ impl Rig {
             }
             IndexNote::Used { packs } => self.tell(Event::Used(&packs)),
             IndexNote::Ping { number } => self.copies[from].on_pong(self.now, number, takes_detour),
-            IndexNote::AskReads { number } => self.copies[from].on_reads(number, self.index.reads(self.now)),
+            IndexNote::AskReads { number } => self.tell(Event::AskReads { shard, number, takes_detour }),
             IndexNote::Reads { number, reads } => {
                 self.tell(Event::Inherited { leader: number, reads: &reads })
             }
@@ -222,11 +230,8 @@ impl Rig {
                     &positions,
                 );
             }
-            Output::ListSharedPacks => {
-                (self.listing_time, Event::SharedPacks(self.store.keys().copied().collect()))
-            }
             Output::Job(IndexJob::ReadList(pack)) => (
-                self.lag_of(&[pack]),
+                self.listing_time + self.lag_of(&[pack]),
                 Event::Listed { pack, list: self.store.get(&pack).cloned(), stamp: None },
             ),
             Output::Check(checkup) => {
@@ -235,6 +240,10 @@ impl Rig {
             }
             Output::Note { to, note: IndexNote::Approval { number, approval }, .. } => {
                 return self.copies[usize::from(to.0) - 1].on_approval(self.now, number, &approval);
+            }
+            Output::Note { to, note: IndexNote::Reads { number, reads }, .. } => {
+                self.told_reads += reads.len();
+                return self.copies[usize::from(to.0) - 1].on_reads(number, reads);
             }
             Output::Note { note: IndexNote::Errand { number, .. }, .. } => {
                 self.reads += 1;

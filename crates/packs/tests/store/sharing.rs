@@ -62,12 +62,6 @@ fn only_chunks_that_have_their_hashes_are_shared(site: Site) {
     let ((done, read), sharer) = (channel(), Sharer(site.store()));
     sharer.read_list(shared(), move |list| done.send(list).unwrap());
     assert_eq!(wait(read), Some(list));
-
-    // That leaves a census beside the pack.
-    Sweeper::new(site.store(), ShardId(0)).sweep(&mut Shard::new(1, &[])).unwrap();
-    let (done, packs) = channel();
-    sharer.list_packs(move |packs| done.send(packs).unwrap());
-    assert_eq!(wait(packs), [shared()]);
 }
 
 fn a_shared_pack_is_collected_only_by_what_every_shard_says_after_retiring_it(site: Site) {

@@ -23,7 +23,7 @@ impl Leader {
     ) {
         if let Note::Index { note, takes_detour } = note {
             self.advance_clock(now, state, out);
-            return self.on_index_note((from, takes_detour), note, state, out);
+            return self.on_index_note((from, takes_detour), note, out);
         }
         // Whoever waits for this shard may really be waiting for a third, and must not be blamed.
         if note == Note::Ping && self.vetting.held_up(self.liveness.now(), state).next().is_some() {
@@ -34,7 +34,7 @@ impl Leader {
             return;
         }
         match note {
-            Note::Damaged { pack } => self.suspect(pack, state, out),
+            Note::Damaged { pack } => self.suspect(pack, out),
             Note::Prepared { .. } | Note::Question { .. } | Note::Finding { .. } => {
                 self.on_vetting_note(from, note, state, out)
             }

@@ -2,7 +2,6 @@
 
 use std::collections::VecDeque;
 
-use deputy_index::Event;
 use deputy_proto::{
     Answer, Distance, Instant, Intent, MAX_ACCOUNTS, MAX_CHUNKS, MAX_EARLY_GRANTS, MAX_LABEL_BYTES,
     MAX_NAME_BYTES, MAX_PACKS_TO_HOLD, MAX_PREFETCH, MAX_RESIDENT_READ, MAX_SHARDS, MAX_TROUBLE_BYTES, Mode,
@@ -79,7 +78,7 @@ impl Leader {
             }
             (Request::Find { pack, hashes }, _) => {
                 self.advance_clock(now, state, out);
-                self.find((conn, pack), hashes, state, out);
+                self.find((conn, pack), hashes, out);
                 return None;
             }
             (Request::Offer { pack, chunks }, _) => {
@@ -87,12 +86,11 @@ impl Leader {
                 return None;
             }
             (Request::StillUploading { pack, bytes }, _) => {
-                self.tell_index(Event::StillUploading { batch: pack, bytes }, state, out);
-                self.tell_copy(out, |copy, _| copy.on_still_uploading(pack, bytes));
+                self.on_still_uploading(pack, bytes, out);
                 return None;
             }
             (Request::Damaged { pack }, _) => {
-                self.suspect(pack, state, out);
+                self.suspect(pack, out);
                 return None;
             }
             (Request::StoreTrouble(why), session) => {

@@ -1,9 +1,8 @@
-//! Drives the index, or this shard's copy of it, and has shared packs retired.
+//! Talks to the index or drives this shard's copy of it, and has shared packs retired.
 
 use std::collections::VecDeque;
 
-use deputy_index::{ApprovalRequest, Config, CopyOutput, Counts, Event, Index, IndexCopy, Origin, Times};
-use deputy_proto::probe::{self, Bug};
+use deputy_index::{Config, CopyOutput, IndexCopy};
 use deputy_proto::{
     Chunk, ChunkHash, ConnId, Health, INDEX_SHARD, IndexNote, Instant, Note, PackHolds, PackId, Reply,
     Retired, ShardId, Stock, Whereabouts,
@@ -11,29 +10,26 @@ use deputy_proto::{
 
 use super::Leader;
 use crate::entry::Command;
+use crate::index_messages::{IndexInput, IndexNews, IndexOutcome, Leadership};
 use crate::output::Output;
 use crate::state::State;
 
 impl Leader {
     /// Call once its first entry is applied, which gives it a number to name packs by.
     pub(super) fn start_index(&mut self, state: &State, out: &mut VecDeque<Output>) {
-        let leader = state.recalls().leader_number();
+        let (leader, grace) = (state.recalls().leader_number(), self.config.policy.shared_pack_grace);
         self.shelving.name_bundles(self.config.id, state);
         if self.config.id != INDEX_SHARD {
-            self.index_copy
-                .get_or_insert_with(|| IndexCopy::new(leader, self.config.policy.shared_pack_grace));
-        } else if self.index.is_none() {
-            let config =
-                Config { grace: self.config.policy.shared_pack_grace, patience: self.config.patience() };
-            let base = state.era_names().pack_base(state.era()).0;
-            self.index = Some(Index::new(self.index_times(), leader, base, config));
-            self.obey_index(state, out);
-            if leader > 1 {
-                let note = Note::Index { note: IndexNote::Started { leader }, takes_detour: true };
-                out.extend(
-                    (1..state.shards()).map(|to| Output::Note { to: ShardId(to), note: note.clone() }),
-                );
-            }
+            self.index_copy.get_or_insert_with(|| IndexCopy::new(leader, grace));
+        } else if !std::mem::replace(&mut self.has_index, true) {
+            let leadership = Leadership {
+                leader,
+                pack_base: state.era_names().pack_base(state.era()).0,
+                shards: state.shards(),
+                config: Config { grace, patience: self.config.patience() },
+                packs: state.logged_packs(),
+            };
+            self.tell_index(IndexInput::Lead(Box::new(leadership)), out);
         }
     }
 
@@ -41,14 +37,16 @@ impl Leader {
         &mut self,
         (conn, asker): (ConnId, PackId),
         hashes: Vec<ChunkHash>,
-        state: &State,
         out: &mut VecDeque<Output>,
     ) {
-        self.traffic.note_search();
+        self.traffic.note_searches(1);
         if self.index_copy.is_some() {
             self.tell_copy(out, |copy, now| copy.find(now, conn, asker, hashes));
+        } else if self.has_index {
+            self.tell_index(IndexInput::Find { conn, asker, hashes }, out);
         } else {
-            self.tell_index(Event::Find { origin: Origin::Client(conn), asker, hashes: &hashes }, state, out);
+            let reply = Reply::Found { pack: asker, whereabouts: vec![Whereabouts::Unread; hashes.len()] };
+            out.push_back(Output::Reply { conn, reply });
         }
     }
 
@@ -65,64 +63,43 @@ impl Leader {
         if self.index_copy.is_some() {
             self.tell_copy(out, |copy, _| copy.offer(conn, pack, chunks));
         } else {
-            self.tell_index(Event::Offer { pack, chunks }, state, out);
+            self.tell_index(IndexInput::Offer { pack, chunks }, out);
         }
+    }
+
+    pub(super) fn on_still_uploading(&mut self, batch: PackId, bytes: u32, out: &mut VecDeque<Output>) {
+        self.tell_index(IndexInput::StillUploading { batch, bytes }, out);
+        self.tell_copy(out, |copy, _| copy.on_still_uploading(batch, bytes));
     }
 
     pub(super) fn on_index_note(
         &mut self,
         (from, takes_detour): (ShardId, bool),
         note: IndexNote,
-        state: &State,
         out: &mut VecDeque<Output>,
     ) {
-        match note {
-            IndexNote::Find { number, asker, awaited, hashes } => {
-                self.traffic.note_search();
-                let origin = Origin::Copy { shard: from, number, awaited, takes_detour };
-                self.tell_index(Event::Find { origin, asker, hashes: &hashes }, state, out);
-            }
-            IndexNote::AskApproval { number, asker, packs } => {
-                self.traffic.note_search();
-                let request = ApprovalRequest { shard: from, number, takes_detour, asker, packs };
-                self.tell_index(Event::AskApproval(request), state, out);
-            }
-            IndexNote::Approval { number, approval } => {
-                self.tell_copy(out, |copy, now| copy.on_approval(now, number, &approval))
-            }
-            IndexNote::Used { packs } => self.tell_index(Event::Used(&packs), state, out),
-            IndexNote::Offer { pack, chunks } => self.tell_index(Event::Offer { pack, chunks }, state, out),
-            IndexNote::StillUploading { batch, bytes } => {
-                self.tell_index(Event::StillUploading { batch, bytes }, state, out)
-            }
-            IndexNote::Found { number, whereabouts, positions } => {
-                self.tell_copy(out, |copy, now| copy.on_found(now, number, &whereabouts, &positions))
-            }
-            IndexNote::Errand { leader, number, errand } => {
-                self.tell_copy(out, |copy, _| copy.on_errand(leader, number, errand))
-            }
-            IndexNote::Copied { number, pack } => self.tell_index(Event::Copied { number, pack }, state, out),
-            IndexNote::Read { number, is_sound } => {
-                self.tell_index(Event::Read { number, is_sound }, state, out)
-            }
-            IndexNote::Started { leader } => self.tell_copy(out, |copy, now| copy.on_started(now, leader)),
-            IndexNote::Ping { number } => {
-                let note = IndexNote::Pong { number };
-                out.push_back(Output::Note { to: from, note: Note::Index { note, takes_detour } });
-            }
-            IndexNote::Pong { number } => {
-                self.tell_copy(out, |copy, now| copy.on_pong(now, number, takes_detour))
-            }
-            IndexNote::AskReads { number } => {
-                let Some(index) = &self.index else { return };
-                let note = IndexNote::Reads { number, reads: index.reads(self.liveness.real_time()) };
-                out.push_back(Output::Note { to: from, note: Note::Index { note, takes_detour } });
-            }
-            IndexNote::Reads { number, reads } => {
-                self.tell_index(Event::Inherited { leader: number, reads: &reads }, state, out);
-                self.tell_copy(out, |copy, _| copy.on_reads(number, reads));
-            }
+        if self.config.id == INDEX_SHARD {
+            return out.push_back(Output::ToIndex(IndexInput::Note { from, note, takes_detour }));
         }
+        self.tell_copy(out, |copy, now| match note {
+            IndexNote::Approval { number, approval } => copy.on_approval(now, number, &approval),
+            IndexNote::Found { number, whereabouts, positions } => {
+                copy.on_found(now, number, &whereabouts, &positions)
+            }
+            IndexNote::Errand { leader, number, errand } => copy.on_errand(leader, number, errand),
+            IndexNote::Started { leader } => copy.on_started(now, leader),
+            IndexNote::Pong { number } => copy.on_pong(now, number, takes_detour),
+            IndexNote::Reads { number, reads } => copy.on_reads(number, reads),
+            IndexNote::Find { .. }
+            | IndexNote::AskApproval { .. }
+            | IndexNote::Used { .. }
+            | IndexNote::Offer { .. }
+            | IndexNote::StillUploading { .. }
+            | IndexNote::Copied { .. }
+            | IndexNote::Read { .. }
+            | IndexNote::Ping { .. }
+            | IndexNote::AskReads { .. } => {}
+        });
     }
 
     /// Does nothing unless this leader has a copy.
@@ -141,77 +118,47 @@ impl Leader {
         }));
     }
 
-    pub(crate) fn tell_index(&mut self, event: Event<'_>, state: &State, out: &mut VecDeque<Output>) {
-        let times = self.index_times();
-        match (&mut self.index, event) {
-            (Some(index), mut event) => {
-                if let Event::Listed { pack, list: Some(list), .. } = &mut event
-                    && !index.is_writing(*pack)
-                    && !state.confirmed_packs().contains(*pack)
-                    && !probe::planted(Bug::ShareUnconfirmedPack)
-                {
-                    probe::reached("passed over a shared pack that was never confirmed");
-                    list.clear();
-                }
-                index.handle(times, event);
-                self.obey_index(state, out);
+    /// Does nothing unless this leader has the index.
+    pub(super) fn tell_index(&self, input: IndexInput, out: &mut VecDeque<Output>) {
+        out.extend(self.has_index.then_some(Output::ToIndex(input)));
+    }
+
+    pub(crate) fn on_errand_ended(&mut self, outcome: IndexOutcome, out: &mut VecDeque<Output>) {
+        self.tell_copy(out, |copy, _| match outcome {
+            IndexOutcome::Listed { pack, list, stamp } => copy.on_copied(pack, list.zip(stamp)),
+            IndexOutcome::Checked { pack, health } => copy.on_checked(pack, health == Health::Sound),
+            IndexOutcome::Called { .. } | IndexOutcome::Timed { .. } => {}
+        });
+    }
+
+    /// It may be from the index of an earlier leader on this server.
+    pub(crate) fn on_index_news(&mut self, news: IndexNews, state: &State) {
+        match news {
+            IndexNews::Confirmed(pack) => self.intake.push(Command::Shared(pack)),
+            IndexNews::Retire { leader, packs }
+                if self.has_index && leader == state.recalls().leader_number() =>
+            {
+                self.retire(packs, state)
             }
-            (None, Event::Find { origin, asker, hashes }) => {
-                out.push_back(answer(origin, asker, vec![Whereabouts::Unread; hashes.len()], Vec::new()))
-            }
-            (None, Event::Listed { pack, list, stamp }) => {
-                self.tell_copy(out, |copy, _| copy.on_copied(pack, list.zip(stamp)))
-            }
-            (None, Event::Checked { pack, health }) => {
-                self.tell_copy(out, |copy, _| copy.on_checked(pack, health == Health::Sound))
-            }
-            (None, _) => {}
+            IndexNews::Retire { .. } => {}
+            IndexNews::Searches(count) => self.traffic.note_searches(count),
         }
     }
 
     pub(crate) fn has_busy_index(&self) -> bool {
-        self.index.is_some() && self.traffic.has_many_searches()
+        self.has_index && self.traffic.has_many_searches()
     }
 
-    pub(crate) fn index_counts(&self) -> Option<Counts> {
-        self.index.as_ref().map(Index::counts)
-    }
-
-    fn index_times(&self) -> Times {
-        Times { serving: self.liveness.now(), real: self.liveness.real_time() }
-    }
-
-    fn obey_index(&mut self, state: &State, out: &mut VecDeque<Output>) {
-        use deputy_index::Output as Wish;
-        while let Some(wish) = self.index.as_mut().and_then(Index::poll_output) {
-            match wish {
-                Wish::Found { origin, asker, whereabouts, positions } => {
-                    out.push_back(answer(origin, asker, whereabouts, positions))
-                }
-                Wish::Job(job) => out.push_back(Output::Index(job)),
-                Wish::Note { to, note, takes_detour } => {
-                    out.push_back(Output::Note { to, note: Note::Index { note, takes_detour } })
-                }
-                Wish::Confirmed(pack) => self.intake.push(Command::Shared(pack)),
-                Wish::ListSharedPacks => out.push_back(Output::ListSharedPacks),
-                Wish::Check(checkup) => out.push_back(Output::Check(checkup)),
-                Wish::RollCall(call) => out.push_back(Output::RollCall(call)),
-                Wish::TimeStore { number, bytes } => out.push_back(Output::TimeStore { number, bytes }),
-                Wish::Retire(packs) => self.retire(packs, state),
-            }
-        }
-    }
-
-    pub(crate) fn suspect(&mut self, pack: PackId, state: &State, out: &mut VecDeque<Output>) {
+    pub(crate) fn suspect(&mut self, pack: PackId, out: &mut VecDeque<Output>) {
         if self.config.id == INDEX_SHARD {
-            self.tell_index(Event::Suspect(pack), state, out);
+            self.tell_index(IndexInput::Suspect(pack), out);
         } else if pack.is_shared() {
             out.push_back(Output::Note { to: INDEX_SHARD, note: Note::Damaged { pack } });
         }
     }
 
     pub(crate) fn take_stock(&mut self, stock: &[Stock], state: &State, out: &mut VecDeque<Output>) {
-        self.tell_index(Event::Stock { stock, retired: state.retired() }, state, out);
+        self.tell_index(IndexInput::Stock { stock: stock.to_vec(), retired: state.retired().clone() }, out);
     }
 
     /// Returns whether it will be logged.
@@ -228,16 +175,6 @@ impl Leader {
     pub(crate) fn retire(&mut self, packs: Retired, state: &State) {
         if !self.intake.is_full() && state.retired().union(&packs) != *state.retired() {
             self.intake.push(Command::Retire(packs));
-        }
-    }
-}
-
-fn answer(origin: Origin, asker: PackId, whereabouts: Vec<Whereabouts>, positions: Vec<u16>) -> Output {
-    match origin {
-        Origin::Client(conn) => Output::Reply { conn, reply: Reply::Found { pack: asker, whereabouts } },
-        Origin::Copy { shard, number, takes_detour, .. } => {
-            let note = IndexNote::Found { number, whereabouts, positions };
-            Output::Note { to: shard, note: Note::Index { note, takes_detour } }
         }
     }
 }

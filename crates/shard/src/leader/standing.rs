@@ -8,6 +8,7 @@ use deputy_proto::{BUSY_SHARD_TIME, Format, Instant, Reply, Seq, SessionId};
 use super::Leader;
 use super::pipeline::Renewals;
 use super::space::Headroom;
+use crate::index_messages::IndexInput;
 use crate::output::{ConnId, Output};
 use crate::state::State;
 
@@ -101,8 +102,8 @@ impl Leader {
         if let Some(copy) = self.index_copy.as_mut().filter(|_| headroom.is_exhausted()) {
             copy.on_full();
         }
-        if let Some(index) = self.index.as_mut().filter(|_| headroom.is_exhausted()) {
-            index.on_full();
+        if headroom.is_exhausted() {
+            self.tell_index(IndexInput::Full, out);
         }
         if self.clients.set_headroom(headroom) {
             self.send_saved_to_all(state, out);

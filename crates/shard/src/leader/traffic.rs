@@ -61,8 +61,8 @@ impl Traffic {
         }
     }
 
-    pub(super) fn note_search(&mut self) {
-        self.searches += 1;
+    pub(super) fn note_searches(&mut self, count: u64) {
+        self.searches += count;
     }
 
     pub(super) fn has_many_searches(&self) -> bool {

@@ -14,13 +14,13 @@ use serde::{Deserialize, Serialize};
 
 use super::State;
 use super::bundles::{BundledPack, Head};
-use super::confirmed::ConfirmedPacks;
 use super::era_names::EraNames;
 use super::growth::Growth;
 use super::loans::Loans;
 use super::readers::Page;
 use super::residents::Pack;
 use super::split::Split;
+use crate::confirmed::ConfirmedPacks;
 use crate::entry::Basis;
 
 /// A chunk ends at the first item past this, so that it is still in the processor's cache when it is written.

@@ -4,11 +4,13 @@ use std::ops::Range;
 use std::time::Duration;
 
 use deputy_proto::{
-    Ancestry, Answer, Bulk, Checkup, Distance, Edits, Finding, Ino, Instant, Intent, Kind, Mode, Name, Note,
-    PackId, Place, Principal, Progress, Query, QueryId, Question, Record, Reply, Request, Seq, SessionId,
-    Settings, ShardId, Target, Timestamp, encode,
+    Ancestry, Answer, Bulk, Checkup, Chunk, Distance, Edits, Finding, Health, Ino, Instant, Intent, Kind,
+    Mode, Name, Note, PackId, PackStamp, Place, Principal, Progress, Query, QueryId, Question, Record, Reply,
+    Request, Seq, SessionId, Settings, ShardId, Target, Timestamp, encode,
 };
-use deputy_shard::{Config, ConnId, IndexJob, Output, Shard, Snapshot, StoreTest};
+use deputy_shard::{
+    Config, ConnId, IndexInput, IndexJob, IndexOutcome, IndexService, Output, Shard, Snapshot, StoreTest,
+};
 
 pub(crate) const SECOND: Duration = Duration::from_secs(1);
 pub(crate) const TICK: Duration = Duration::from_millis(50);
@@ -46,6 +48,7 @@ fn vouch(question: &Question) -> Finding {
 
 pub(crate) struct Rig {
     pub(crate) shard: Shard,
+    pub(crate) index: IndexService,
     pub(crate) log: Vec<Vec<u8>>,
     /// How many notes have been sent to other shards.
     pub(crate) notes: usize,
@@ -85,6 +88,7 @@ impl Rig {
         let shard = Shard::new(config);
         let mut rig = Rig {
             shard,
+            index: IndexService::default(),
             log: Vec::new(),
             notes: 0,
             last_note: None,
@@ -112,6 +116,7 @@ impl Rig {
     /// Goes on from a checkpoint, as the leader.
     pub(crate) fn restart(&mut self, config: Config) {
         self.shard = Shard::restore(config, Snapshot::from_chunks(self.shard.snapshot().chunks()).unwrap());
+        self.index = IndexService::default();
         self.shard.lead(self.now, 0);
         self.commit();
     }
@@ -227,6 +232,7 @@ impl Rig {
         for _ in 0..span.div_duration_f32(TICK).round() as u32 {
             self.now += TICK;
             self.shard.tick(self.now);
+            self.index.tick(self.now);
             for client in (0..self.clients.len()).filter(|&client| self.clients[client].is_waiting) {
                 let renewal =
                     Request::Renew { sent: self.now, progress: Progress::Done, distance: Distance::Near };
@@ -259,14 +265,35 @@ impl Rig {
         lease
     }
 
+    pub(crate) fn on_listed(&mut self, pack: PackId, list: Option<Vec<Chunk>>, stamp: Option<PackStamp>) {
+        self.index.on_input(self.now, IndexInput::Outcome(IndexOutcome::Listed { pack, list, stamp }));
+    }
+
+    pub(crate) fn on_checked(&mut self, pack: PackId, health: Health) {
+        self.index.on_input(self.now, IndexInput::Outcome(IndexOutcome::Checked { pack, health }));
+    }
+
+    pub(crate) fn on_called(&mut self, number: u64, stamps: Option<Vec<Option<PackStamp>>>) {
+        self.index.on_input(self.now, IndexInput::Outcome(IndexOutcome::Called { number, stamps }));
+    }
+
     pub(crate) fn commit(&mut self) {
         for _ in 0..self.entries_at_a_time {
             let Some(entry) = self.shard.propose(self.now) else { break };
             self.shard.apply(self.now, &entry).unwrap();
             self.log.push(entry);
         }
-        while let Some(output) = self.shard.poll_output() {
+        while let Some(output) = self.index.poll_output().or_else(|| self.shard.poll_output()) {
             let (conn, reply) = match output {
+                Output::ToIndex(input) => {
+                    self.index.on_input(self.now, input);
+                    continue;
+                }
+                Output::FromIndex(news) => {
+                    self.shard.on_index_news(news);
+                    self.commit();
+                    continue;
+                }
                 Output::Reply { conn, reply: Reply::Bookmark(read) } if self.returns_bookmarks => {
                     self.shard.on_request(self.now, conn, Principal(conn.0.into()), Request::Bookmark(read));
                     self.commit();
@@ -301,10 +328,7 @@ impl Rig {
                 Output::RollCall(call) => {
                     match &mut self.roll_calls {
                         Some(held) => held.push(call),
-                        None => self.shard.on_called(
-                            call.number,
-                            Some(vec![Some(deputy_proto::PackStamp(0)); call.packs.len()]),
-                        ),
+                        None => self.on_called(call.number, Some(vec![Some(PackStamp(0)); call.packs.len()])),
                     }
                     continue;
                 }

@@ -35,7 +35,7 @@ fn copy(rig: &mut Rig, original: PackId, works: bool) -> PackId {
     };
     let [(from, chunks)] = <[_; 1]>::try_from(from).unwrap();
     assert_eq!(from, original);
-    rig.shard.on_listed(to, works.then_some(chunks), works.then_some(PackStamp(0)));
+    rig.on_listed(to, works.then_some(chunks), works.then_some(PackStamp(0)));
     rig.commit();
     to
 }
@@ -58,7 +58,7 @@ fn rig_with_shared_pack() -> (Rig, PackId) {
 /// Returns how many there were.
 fn end_checkups(rig: &mut Rig, health: fn() -> Health) -> usize {
     let checkups = std::mem::take(&mut rig.checkups);
-    checkups.iter().for_each(|it| rig.shard.on_checked(it.pack, health()));
+    checkups.iter().for_each(|it| rig.on_checked(it.pack, health()));
     rig.commit();
     checkups.len()
 }
@@ -147,12 +147,10 @@ fn a_new_leader_calls_nothing_new_until_it_has_read_the_lists_or_given_up() {
         let (mut rig, pack) = rig_with_shared_pack();
         rig.restart(config(5 * SECOND));
         rig.greet(0);
-        assert_eq!(find(&mut rig, private(3), 0), Whereabouts::Unread);
-        rig.shard.on_shared_packs(vec![pack]);
-        assert_eq!(find(&mut rig, private(3), 0), Whereabouts::Unread);
+        assert_eq!([0, 7].map(|number| find(&mut rig, private(3), number)), [Whereabouts::Coming; 2]);
         assert!(matches!(rig.jobs.pop(), Some(IndexJob::ReadList(it)) if it == pack));
         if can_read {
-            rig.shard.on_listed(pack, Some(vec![chunk(0)]), None);
+            rig.on_listed(pack, Some(vec![chunk(0)]), None);
             assert_is_shared_after_a_read(&mut rig, pack);
         } else {
             rig.wait(11 * SECOND, &[0]);
@@ -175,7 +173,7 @@ fn no_leader_sends_anybody_to_a_shared_pack_whose_write_was_not_confirmed() {
         }
         take_stock(&mut rig, pack, true);
         assert!(matches!(rig.jobs.pop(), Some(IndexJob::ReadList(it)) if it == pack));
-        rig.shard.on_listed(pack, Some(vec![chunk(0)]), None);
+        rig.on_listed(pack, Some(vec![chunk(0)]), None);
         assert!(matches!(find(&mut rig, private(2), 0), Whereabouts::Unknown | Whereabouts::Wanted));
     }
 }
@@ -186,7 +184,7 @@ fn a_new_leader_reads_the_lists_and_uses_names_of_its_own() {
     rig.restart(config(5 * SECOND));
     take_stock(&mut rig, pack, false);
     assert!(matches!(rig.jobs.pop(), Some(IndexJob::ReadList(it)) if it == pack));
-    rig.shard.on_listed(pack, Some(vec![chunk(0)]), None);
+    rig.on_listed(pack, Some(vec![chunk(0)]), None);
     assert_is_shared_after_a_read(&mut rig, pack);
     offer(&mut rig, private(3), &[7]);
     find(&mut rig, private(4), 7);
@@ -230,7 +228,7 @@ fn ask(rig: &mut Rig, asker: u32) {
 /// Ends the `index`th roll call, and returns who is answered what.
 fn call_roll(rig: &mut Rig, index: usize, stamp: Option<Option<PackStamp>>) -> Vec<(u32, Whereabouts)> {
     let (number, before) = (rig.roll_calls.as_ref().unwrap()[index].number, rig.replies(0).len());
-    rig.shard.on_called(number, stamp.map(|it| vec![it]));
+    rig.on_called(number, stamp.map(|it| vec![it]));
     rig.commit();
     let answer = |reply: &Reply| match reply {
         Reply::Found { pack, whereabouts } => (pack.session.0, whereabouts[0]),
@@ -265,13 +263,12 @@ fn a_pack_that_was_replaced_takes_no_files_until_it_has_been_read_through_even_u
         if has_new_leader {
             rig.restart(config(5 * SECOND));
             rig.greet(0);
-            rig.shard.on_shared_packs(vec![pack]);
-            rig.shard.on_listed(pack, Some(list.clone()), None);
+            rig.on_listed(pack, Some(list.clone()), None);
         }
         ask(&mut rig, 3);
         assert_eq!(call_roll(&mut rig, 0, Some(Some(PackStamp(1)))), []);
         assert_eq!(rig.checkups.pop().unwrap().pack, pack);
-        rig.shard.on_checked(pack, if is_sound { Health::Sound } else { Health::Damaged(list.clone()) });
+        rig.on_checked(pack, if is_sound { Health::Sound } else { Health::Damaged(list.clone()) });
         rig.commit();
         if is_sound {
             ask(&mut rig, 3);
@@ -362,7 +359,7 @@ fn a_report_of_damage_changes_nothing_unless_a_server_finds_it_too() {
     let (mut rig, pack) = rig_with_shared_pack();
     (0..3).for_each(|_| _ = rig.send(0, Request::Damaged { pack }));
     assert_eq!(rig.checkups.len(), 1, "one at a time");
-    rig.shard.on_checked(pack, Health::Sound);
+    rig.on_checked(pack, Health::Sound);
     assert_eq!(find(&mut rig, private(3), 0), Whereabouts::Shared { pack, offset: 0 });
 }
 
@@ -380,7 +377,7 @@ fn a_damaged_pack_is_retired_at_once_and_checked_again_when_its_bytes_have_been_
     rig.send(0, Request::Damaged { pack });
     let list = rig.checkups.pop().unwrap().list;
     assert_eq!(list, [0, 1, 2, 3].map(chunk));
-    rig.shard.on_checked(pack, Health::Damaged(list.clone()));
+    rig.on_checked(pack, Health::Damaged(list.clone()));
     assert_eq!(find(&mut rig, private(3), 1), Whereabouts::Wanted);
     take_stock(&mut rig, pack, false);
     assert!(is_retired(&rig, pack));
@@ -399,7 +396,7 @@ fn a_damaged_pack_is_mended_from_bytes_that_were_shared_before_its_list_was_know
     rig.send(0, Request::Damaged { pack });
     assert_eq!(rig.checkups.pop().unwrap().list, []);
     for spares in [Some(vec![(source, chunk(1))]), None] {
-        rig.shard.on_checked(pack, Health::Damaged(vec![chunk(1), chunk(9)]));
+        rig.on_checked(pack, Health::Damaged(vec![chunk(1), chunk(9)]));
         rig.commit();
         assert_eq!(rig.checkups.pop().map(|it| it.spares), spares);
     }
@@ -421,7 +418,7 @@ fn a_lost_pack_is_mended_though_the_index_has_a_new_leader_since() {
 fn a_damaged_pack_is_checked_in_the_next_round_after_a_failed_checkup_or_a_report() {
     let (mut rig, pack) = rig_with_shared_pack();
     let is_checked_after = |rig: &mut Rig, health, is_reported: bool| {
-        rig.shard.on_checked(pack, health);
+        rig.on_checked(pack, health);
         is_reported.then(|| rig.send(0, Request::Damaged { pack }));
         take_stock(rig, pack, false);
         rig.checkups.pop().is_some()
@@ -511,7 +508,7 @@ fn packs_in_use_are_scrubbed_in_turn_and_at_a_bounded_rate() {
         rig.wait(SECOND / 10, &[0]);
         if let Some(checkup) = rig.checkups.pop() {
             scrubbed.push(checkup.pack);
-            rig.shard.on_checked(checkup.pack, Health::Sound);
+            rig.on_checked(checkup.pack, Health::Sound);
         }
         assert!(scrubbed.len() <= 1 + tenth / 10);
     }
@@ -544,9 +541,9 @@ fn a_crowd_may_repeat_only_so_many_large_offers_a_second_and_make_any_number_of_
     let saved = PackId { batch: Seq(unsaved.batch.0 - 1), ..unsaved };
     let share = 128 / u64::from(rig.shard.status().shards.known);
     let passed = |rig: &mut Rig, pack: PackId, len| {
-        let (before, chunks) = (rig.shard.status().index.offered, vec![Chunk { len, ..chunk(0) }]);
+        let (before, chunks) = (rig.index.counts().offered, vec![Chunk { len, ..chunk(0) }]);
         (0..200).for_each(|_| _ = rig.send(0, Request::Offer { pack, chunks: chunks.clone() }));
-        rig.shard.status().index.offered - before
+        rig.index.counts().offered - before
     };
     assert_eq!(passed(&mut rig, saved.remainder(), 1 << 20), share);
     assert_eq!([passed(&mut rig, unsaved, 1 << 20), passed(&mut rig, saved, 100)], [200, 200]);

@@ -108,7 +108,6 @@ enum ReplicaEvent {
     Finished,
     StoreTested(StoreTest),
     Index(IndexJob),
-    ListSharedPacks,
     Check(Checkup),
     RollCall(RollCall),
     Timed(u64),

@@ -9,14 +9,16 @@ use deputy_collector::Tally;
 use deputy_history::stamps::OnDisk;
 use deputy_home::Bulletin;
 use deputy_proto::{
-    Handback, Health, Instant, Note, Principal, Refusal, Reply, Request, RouteNews, ServerId, ShardId, Site,
-    Spaces, Whereabouts, decode, encode, probe,
+    Handback, Health, INDEX_SHARD, Instant, Note, Principal, Refusal, Reply, Request, RouteNews, ServerId,
+    ShardId, Site, Spaces, Whereabouts, decode, encode, probe,
 };
 use deputy_replica::{
     Action, Job, LogWrite, Machine as _, MemoryDisk, NoteRoutes, PeerMessage, Replica, Role, ShardInput,
     initial_placement,
 };
-use deputy_shard::{ConnId, EvictionReason, Headroom, IndexJob, Output, Policy, Shard};
+use deputy_shard::{
+    ConnId, EvictionReason, Headroom, IndexInput, IndexJob, IndexOutcome, IndexService, Output, Policy, Shard,
+};
 use fastrand::Rng;
 use serde::{Deserialize, Serialize};
 
@@ -67,6 +69,10 @@ struct Hosted {
     replica: Replica<Shard>,
     /// Its collector's.
     tally: Tally,
+    /// Only the first shard's is ever told anything.
+    index: IndexService,
+    /// On their way to that, each with when it arrives.
+    to_index: VecDeque<(Time, IndexInput)>,
     gathered: Gathered,
     note_routes: NoteRoutes,
     /// The first of each is under way.
@@ -213,6 +219,8 @@ impl World {
         self.server(id).hosted.push(Hosted {
             replica,
             tally,
+            index: IndexService::default(),
+            to_index: VecDeque::new(),
             gathered,
             note_routes: NoteRoutes::new(id),
             writes,
@@ -419,6 +427,11 @@ impl World {
                 (shard, PeerFrame::Replica(message)) => {
                     self.with_replica(server, shard, |replica| replica.on_message(peer, message))
                 }
+                (INDEX_SHARD, PeerFrame::Note { from, note: Note::Index { note, takes_detour }, .. })
+                    if self.hosted(server, INDEX_SHARD).index.is_leading() =>
+                {
+                    self.tell_index(server, IndexInput::Note { from, note, takes_detour })
+                }
                 (shard, PeerFrame::Note { from, note, hops }) => {
                     self.submit(server, shard, ShardInput::Note { from, note, hops })
                 }
@@ -526,11 +539,7 @@ impl World {
                 let (pack, list) = self.do_index_job(job);
                 self.store.checked_at.extend((is_copy && list.is_some()).then_some((pack, time)));
                 let stamp = self.store.stamp(pack);
-                return self.with_shard(id, shard, |shard, _| shard.on_listed(pack, list, stamp));
-            }
-            ReplicaEvent::ListSharedPacks => {
-                let packs = if is_stalled { Vec::new() } else { self.shared_packs() };
-                return self.with_shard(id, shard, |shard, _| shard.on_shared_packs(packs));
+                return self.end_index_work(id, shard, IndexOutcome::Listed { pack, list, stamp });
             }
             ReplicaEvent::Shelve { pack, is_first, contents } => {
                 let is_durable =
@@ -540,15 +549,15 @@ impl World {
             ReplicaEvent::Check(checkup) => {
                 let (pack, health) = (checkup.pack, self.store.check(checkup));
                 self.store.checked_at.extend((health == Health::Sound).then_some((pack, time)));
-                return self.with_shard(id, shard, |shard, _| shard.on_checked(pack, health));
+                return self.end_index_work(id, shard, IndexOutcome::Checked { pack, health });
             }
             ReplicaEvent::RollCall(call) => {
                 let stamps =
                     (!is_stalled).then(|| call.packs.iter().map(|&it| self.store.stamp(it)).collect());
-                return self.with_shard(id, shard, |shard, _| shard.on_called(call.number, stamps));
+                return self.end_index_work(id, shard, IndexOutcome::Called { number: call.number, stamps });
             }
             ReplicaEvent::Timed(number) => {
-                return self.with_shard(id, shard, |shard, _| shard.on_timed(number));
+                return self.end_index_work(id, shard, IndexOutcome::Timed { number });
             }
             ReplicaEvent::Logged => {
                 let write = hosted.writes.pop_front().expect("one was under way");
@@ -567,6 +576,36 @@ impl World {
             self.plan(id, shard, time + delay, event);
         }
         self.wake(id, shard);
+    }
+
+    fn end_index_work(&mut self, server: ServerId, shard: ShardId, outcome: IndexOutcome) {
+        match shard {
+            INDEX_SHARD => self.tell_index(server, IndexInput::Outcome(outcome)),
+            _ => self.with_shard(server, shard, |shard, _| shard.on_errand_ended(outcome)),
+        }
+    }
+
+    fn tell_index(&mut self, server: ServerId, input: IndexInput) {
+        let time = self.now();
+        let now = self.server(server).clock.instant(time);
+        self.hosted(server, INDEX_SHARD).index.on_input(now, input);
+        self.wake(server, INDEX_SHARD);
+    }
+
+    /// Returns when it next has work.
+    fn run_index(&mut self, server: ServerId) -> Time {
+        let (time, clock) = (self.now(), self.server(server).clock);
+        let Hosted { index, to_index, .. } = self.hosted(server, INDEX_SHARD);
+        while let Some((_, input)) = to_index.pop_front_if(|(due, _)| *due <= time) {
+            index.on_input(clock.instant(time), input);
+        }
+        index.tick(clock.instant(time));
+        let due =
+            to_index.front().map(|it| it.0).into_iter().fold(clock.time_of(index.deadline()), Time::min);
+        while let Some(output) = self.hosted(server, INDEX_SHARD).index.poll_output() {
+            self.output(server, INDEX_SHARD, output);
+        }
+        due
     }
 
     fn plan(&mut self, server: ServerId, shard: ShardId, due: Time, event: ReplicaEvent) {
@@ -630,6 +669,10 @@ impl World {
         while let Some(output) = self.hosted(server, shard).replica.machine_mut().poll_output() {
             self.output(server, shard, output);
         }
+        if shard == INDEX_SHARD {
+            let due = self.run_index(server);
+            self.set_alarm(server, shard, due.max(time));
+        }
         self.tell_home_of(server, shard);
         let Hosted { replica, gathered, .. } = self.hosted(server, shard);
         let due = clock.time_of(gathered.due().into_iter().fold(replica.deadline(), Instant::min));
@@ -686,9 +729,12 @@ impl World {
                 let due = self.now() + self.about(self.settings.upload);
                 self.plan(server, shard, due, ReplicaEvent::Index(job));
             }
-            Output::ListSharedPacks => {
-                self.plan(server, shard, self.now() + self.settings.upload, ReplicaEvent::ListSharedPacks);
+            // The index has a thread of its own. Where the disk is slow, that hears of its shard as much later.
+            Output::ToIndex(input) => {
+                let due = self.now() + self.server(server).disk_lag;
+                self.hosted(server, shard).to_index.push_back((due, input));
             }
+            Output::FromIndex(news) => self.with_shard(server, shard, |shard, _| shard.on_index_news(news)),
             Output::Shelve { pack, is_first, contents } => {
                 let due = self.now() + self.store_delay(shard);
                 self.plan(server, shard, due, ReplicaEvent::Shelve { pack, is_first, contents });

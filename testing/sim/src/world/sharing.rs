@@ -75,11 +75,19 @@ impl World {
         self.store.checkups
     }
 
+    /// How often a server has read a shared pack's list.
+    pub fn list_reads(&self) -> usize {
+        self.store.list_reads
+    }
+
     /// Returns the shared pack, and its list if the job has worked.
     pub(super) fn do_index_job(&mut self, job: IndexJob) -> (PackId, Option<Vec<Chunk>>) {
         trace!(self, "index job {job:?}");
         match job {
-            IndexJob::ReadList(pack) => (pack, self.store.list(pack).filter(|_| !self.store.is_stalled)),
+            IndexJob::ReadList(pack) => {
+                self.store.list_reads += 1;
+                (pack, self.store.list(pack).filter(|_| !self.store.is_stalled))
+            }
             IndexJob::Copy { from, to } => {
                 let Some((copy, list)) = self.store.copy(&from, to) else { return (to, None) };
                 (to, self.write(copy).then_some(list))

@@ -80,7 +80,8 @@ fn the_index_is_asked_for_no_hash_of_a_pack_that_the_copy_knows() {
     worker.world.audit();
 }
 
-fn harm_a_pack_that_the_copy_knows() {
+/// If the index `moves`, its next leader has the pack's list from before the harm.
+fn harm_a_pack_that_the_copy_knows(moves: bool) {
     for harm in ["lose", "replace", "rot"] {
         let mut worker = Worker::with_known_tree(secs(180));
         // This outlasts the scrub that the jobs have made due.
@@ -92,6 +93,10 @@ fn harm_a_pack_that_the_copy_knows() {
             "replace" => worker.world.replace(pack),
             _ => worker.world.run_for(SHARING_WINDOW),
         }
+        if moves {
+            worker.world.crash(worker.world.leader(INDEX_SHARD).unwrap());
+            worker.world.run_for(secs(5));
+        }
         assert_eq!(worker.unpack(), TREE_BYTES, "{harm}");
         worker.assert_last_tree_is_whole();
     }
@@ -99,9 +104,34 @@ fn harm_a_pack_that_the_copy_knows() {
 
 #[test]
 fn a_copy_sends_nobody_to_a_pack_that_is_lost_or_replaced_or_has_rotted() {
-    harm_a_pack_that_the_copy_knows();
+    harm_a_pack_that_the_copy_knows(false);
     probe::plant(Some(Bug::TrustCopyOfIndex));
-    assert!(catch_unwind(harm_a_pack_that_the_copy_knows).is_err());
+    assert!(catch_unwind(|| harm_a_pack_that_the_copy_knows(false)).is_err());
+}
+
+#[test]
+fn a_standby_sends_nobody_to_a_pack_that_was_lost_or_replaced_or_has_rotted_since_it_read_the_list() {
+    harm_a_pack_that_the_copy_knows(true);
+    probe::plant(Some(Bug::TrustStandbysList));
+    assert!(catch_unwind(|| harm_a_pack_that_the_copy_knows(true)).is_err());
+}
+
+#[test]
+fn each_follower_reads_a_list_once_and_a_new_index_reads_none() {
+    let mut worker = Worker::with_known_tree(secs(180));
+    worker.world.run_for(secs(1));
+    assert_eq!((worker.world.shared_packs().len(), worker.world.list_reads()), (1, 2));
+    let first = worker.world.leader(INDEX_SHARD).unwrap();
+    worker.world.pause(first);
+    worker.world.run_for(secs(5));
+    assert_ne!(worker.world.leader(INDEX_SHARD).unwrap(), first);
+    assert_eq!(worker.unpack(), 0);
+    // It keeps its lists as it steps down.
+    worker.world.heal();
+    worker.world.run_for(secs(30));
+    assert_eq!((worker.unpack(), worker.world.list_reads()), (0, 2));
+    worker.assert_last_tree_is_whole();
+    worker.world.audit();
 }
 
 #[test]

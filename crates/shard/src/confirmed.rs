@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use deputy_proto::{PackId, Retired};
 use serde::{Deserialize, Serialize};
 
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct ConfirmedPacks {
     /// Leaders of format 6 logged none. All packs of those up to this one count.
     last_silent_leader: u64,
@@ -20,15 +20,20 @@ impl ConfirmedPacks {
         u64::from(pack.session.0) <= self.last_silent_leader || self.packs.contains(&pack)
     }
 
-    pub(super) fn include_all_of(&mut self, last_silent_leader: u64) {
+    /// Those of format 6 are left out. They have no signature, so they take no new files anyway.
+    pub(crate) fn logged(&self) -> impl Iterator<Item = PackId> {
+        self.packs.iter().copied()
+    }
+
+    pub(crate) fn include_all_of(&mut self, last_silent_leader: u64) {
         self.last_silent_leader = last_silent_leader;
     }
 
-    pub(super) fn insert(&mut self, pack: PackId) {
+    pub(crate) fn insert(&mut self, pack: PackId) {
         self.packs.insert(pack);
     }
 
-    pub(super) fn forget(&mut self, retired: &Retired) {
+    pub(crate) fn forget(&mut self, retired: &Retired) {
         self.packs.retain(|&pack| !retired.contains(pack));
     }
 }
