@@ -18,6 +18,7 @@ const LEADER_TIMEOUT_FACTOR: u32 = 3;
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
 pub struct Admin {
+    pub(crate) revocation_list: deputy_cluster::RevocationList,
     pub(crate) credentials: Credentials,
     pub(crate) timeout: Duration,
     pub(crate) recall_timeout: Duration,
@@ -40,6 +41,7 @@ impl Admin {
             timeout: DEFAULT_TIMEOUT,
             recall_timeout: cluster.recall_timeout,
             shards: cluster.shards,
+            revocation_list: cluster.revocation_list(),
             contacts: cluster.servers.iter().map(contact).collect(),
             leaders: BTreeMap::new(),
             readmitted: None,

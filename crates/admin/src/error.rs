@@ -7,6 +7,8 @@ use crate::Declined;
 
 #[derive(Debug, thiserror::Error)]
 pub enum AdminError {
+    #[error("cannot read which certificates are revoked: {0}")]
+    RevocationList(String),
     #[error("server {server} at {address}: {cause}")]
     Unreachable { server: ServerId, address: String, cause: LinkError },
     #[error("server {server}: {reason}")]

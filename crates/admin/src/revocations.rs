@@ -1,7 +1,7 @@
 //! Keeping every revocation on every shard, though an override may take a shard back to before it.
 //!
-//! Each shard logs revocations for itself, and the object store has a record of them in case all go back. None is ever undone, so
-//! every shard must have the union of those.
+//! Each shard logs revocations for itself, and the object store has a record of them in case all go back. The operator has a
+//! list in case the store does too. None is ever undone, so every shard must have the union of those.
 
 use std::collections::BTreeSet;
 use std::thread::sleep;
@@ -24,6 +24,9 @@ impl Admin {
             return Ok(Vec::new());
         }
         let mut all = self.add_to_record(Revoked::new(), timeout)?;
+        all.extend(
+            self.revocation_list.read().map_err(|error| AdminError::RevocationList(error.to_string()))?,
+        );
         let by_shard = self.revocations()?;
         all.extend(by_shard.iter().flat_map(|(_, own)| own));
         let lacking =

@@ -9,6 +9,7 @@ mod credentials;
 mod description;
 mod file;
 mod option;
+mod revoked;
 mod size;
 
 pub use address::{Address, AddressError};
@@ -16,4 +17,5 @@ pub use credentials::StoreKeys;
 pub use description::{Cluster, ClusterId, FORMAT, Invalid, Server, Store};
 pub use file::{Error, FILE_NAME};
 pub use option::ClusterOption;
+pub use revoked::RevocationList;
 pub use size::{parse_size, size_in};

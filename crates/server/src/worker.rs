@@ -229,6 +229,7 @@ impl Worker {
                     who,
                     Wire::Socket { link, registration },
                     reservation,
+                    &self.shared,
                 ));
                 self.list_to_read(slot);
                 self.announce(slot);

@@ -604,6 +604,11 @@ impl Shard {
         self.leader.as_mut().is_some_and(|leader| leader.revoke(who, &self.state))
     }
 
+    /// Whether `who` is revoked, and has no session left.
+    pub fn has_shut_out(&self, who: Principal) -> bool {
+        self.state.has_shut_out(who)
+    }
+
     pub fn revoked(&self) -> &BTreeSet<Principal> {
         self.state.revoked()
     }

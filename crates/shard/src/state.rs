@@ -204,6 +204,10 @@ impl State {
         self.history.now()
     }
 
+    pub(crate) fn has_shut_out(&self, who: Principal) -> bool {
+        self.revoked.contains(&who) && !self.sessions().has_any_of(who)
+    }
+
     pub(crate) fn revoked(&self) -> &BTreeSet<Principal> {
         &self.revoked
     }

@@ -12,6 +12,6 @@
 
 **Cost.** Three admin calls of format 11. `fsck` and the repair now need the store even if no file has contents.
 
-**Left.** A restore of disks and store together leaves no trace of a later revocation, so the guide says to revoke again.
+A restore of disks and store together needs [a list that is in neither](full-restore-undoes-revocations.md).
 
 At first `deputy revoke` failed if the store was away, which an existing test caught. Now the collector records what it could not, within 16 s of the store's return.

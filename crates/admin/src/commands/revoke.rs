@@ -39,6 +39,9 @@ pub fn run(Args { cluster, name, force }: Args) -> Result<()> {
         ensure!(servers.is_empty(), "nothing is revoked; --force would go on: {advice}");
         check(&cluster, &mut admin, &name).context("nothing is revoked; --force would go on")?;
     }
+    if let Err(error) = cluster.revocation_list().add(&name) {
+        eprintln!("A restore of an earlier backup will undo this, since it can't be listed here: {error}");
+    }
     eprintln!("Waiting for leases to run out, which takes less than {:?}", cluster.recall_timeout);
     admin.cluster_status();
     let (mut pending, mut failure) = (Vec::from_iter(admin.shards_heard_of()), None);

@@ -310,9 +310,7 @@ fn the_guides_backup_follows_links_and_its_restore_spares_another_cluster_in_the
     assert_eq!(bash(root, "cat mnt1/* store/other/pack"), "early\ntheirs\n");
 }
 
-/// The guide has the operator revoke it again.
 #[test]
-#[should_panic(expected = "known issue: a full restore undoes revocations")]
 fn a_worker_that_was_revoked_after_a_backup_stays_out_after_its_restore() {
     let cluster = backed_up();
     succeed(&mut cluster.command("revoke mount-1 --force"));
@@ -322,7 +320,24 @@ fn a_worker_that_was_revoked_after_a_backup_stays_out_after_its_restore() {
     succeed(cluster.up_command().arg("--no-wait"));
     let reads = || fs::read(cluster.mount(1).join("early")).is_ok();
     eventually("it has had an answer", || reads() || is_shut_out(&cluster, 1));
-    assert!(is_shut_out(&cluster, 1), "known issue: a full restore undoes revocations");
+    assert!(is_shut_out(&cluster, 1));
+    eventually("the other worker is served", || fs::read(cluster.mount(0).join("early")).is_ok());
+}
+
+#[test]
+fn fsck_brings_the_operators_revocations_to_restored_servers_that_lack_their_list() {
+    let cluster = backed_up();
+    succeed(&mut cluster.command("revoke mount-1 --force"));
+    cluster.kill(&[cluster.servers(), vec![Mount(0), Mount(1)]].concat());
+    restore_by_the_guide(&cluster);
+    let credentials = cluster.description().credentials_dir();
+    bash(&credentials, "mv revoked elsewhere");
+    cluster.revive();
+    assert!(!is_shut_out(&cluster, 1));
+    bash(&credentials, "mv elsewhere revoked");
+    assert!(fail(&mut cluster.command("fsck")).contains("would let it in"));
+    succeed(&mut cluster.command("fsck --repair"));
+    eventually("it is shut out", || is_shut_out(&cluster, 1));
 }
 
 #[test]

@@ -56,6 +56,12 @@ fn take_back(cluster: &TestCluster, server: u32) {
     start(cluster, &[server]);
 }
 
+/// As an operator does whose list of revocations is on another machine.
+fn revoke_from_elsewhere(cluster: &TestCluster, name: &str) {
+    succeed(&mut cluster.command(&format!("revoke {name} --force")));
+    bash(&cluster.description().credentials_dir(), "rm -r revoked");
+}
+
 fn stop(cluster: &TestCluster, nodes: &[Node]) {
     cluster.signal(nodes, deputy_local::Signal::TERM, deputy_local::Condition::Dead);
 }
@@ -67,7 +73,7 @@ fn a_shard_that_goes_back_gets_its_part_of_a_seal_and_the_other_shards_revocatio
     let part = dir_on(&cluster, 1, &format!("{tools}/part"));
     cluster.back_up(&[Server(victim)]);
     bash(cluster.layout.root(), &format!("{DEPUTY} seal mnt0/{tools}"));
-    succeed(&mut cluster.command("revoke mount-2 --force"));
+    revoke_from_elsewhere(&cluster, "mount-2");
     succeed(&mut cluster.command("fsck"));
     stop(&cluster, &[Mount(0), Mount(1), Mount(2)]);
     take_back(&cluster, victim);
@@ -93,7 +99,7 @@ fn a_shard_that_goes_back_gets_its_part_of_a_seal_and_the_other_shards_revocatio
 fn after_an_interrupted_override() -> TestCluster {
     let cluster = TestCluster::up("--servers 1 --shards 1 --mounts 1");
     cluster.back_up(&[Server(0)]);
-    succeed(&mut cluster.command("revoke mount-0 --force"));
+    revoke_from_elsewhere(&cluster, "mount-0");
     take_back(&cluster, 0);
     await_status(&cluster, "deputy override");
     let mut first = cluster.command("override --accept-data-loss").stdout(Stdio::null()).spawn().unwrap();
@@ -124,7 +130,7 @@ fn back_to_before_an_upgrade(servers: u32) -> (TestCluster, String) {
     cluster.back_up(&[Server(victim)]);
     assert!(succeed(&mut cluster.command("upgrade --finish")).contains("now uses format"));
     stop(&cluster, &[Mount(0), Mount(1)]);
-    succeed(&mut cluster.command("revoke mount-0 --force"));
+    revoke_from_elsewhere(&cluster, "mount-0");
     take_back(&cluster, victim);
     await_status(&cluster, "deputy override");
     let said = succeed(&mut cluster.command("override --accept-data-loss"));

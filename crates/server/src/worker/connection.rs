@@ -20,6 +20,7 @@ use super::feed::Feed;
 use super::gathering::Gathering;
 use crate::budget::Reservation;
 use crate::formats::{Formats, Registration};
+use crate::revocations::Bar;
 use crate::shared::Shared;
 
 /// A request, and the shard's number before it.
@@ -36,6 +37,7 @@ const LINGER_TICKS: u8 = 3;
 pub(super) struct Connection {
     pub(super) id: ConnId,
     pub(super) who: Principal,
+    bar: Option<Bar>,
     wire: Wire,
     /// It is on the worker's list of connections to read, or to flush.
     pub(super) listed_to_read: bool,
@@ -75,10 +77,17 @@ struct PerShard {
 }
 
 impl Connection {
-    pub(super) fn new(id: ConnId, who: Principal, wire: Wire, reservation: Reservation) -> Connection {
+    pub(super) fn new(
+        id: ConnId,
+        who: Principal,
+        wire: Wire,
+        reservation: Reservation,
+        shared: &Shared,
+    ) -> Connection {
         Connection {
             id,
             who,
+            bar: shared.revocations.bar_for(who),
             wire,
             listed_to_read: false,
             listed_to_flush: false,
@@ -188,6 +197,12 @@ impl Connection {
         encoded_bytes: usize,
         feeds: &mut [Feed],
     ) {
+        if self.bar.as_ref().is_some_and(|it| it.keeps_from(shard)) && !matches!(request, Request::Ping) {
+            if let Request::Hello { sent, .. } = request {
+                self.send(ToClient::Reply(shard, Reply::NotLeader { leader: None, hello: Some(sent) }));
+            }
+            return;
+        }
         if request == Request::Attend(Attendance::Waiting) {
             self.awaits_until = now() + AWAITED_FOR;
         }

@@ -123,7 +123,13 @@ impl Worker {
         }
         let id = conn_id(self.shared.mailboxes.next_serial(), slot, self.index);
         let wire = Wire::Guest { trunk, mount, format };
-        self.connections.insert(Connection::new(id, who, wire, self.shared.budget.reserve_for_guest()));
+        self.connections.insert(Connection::new(
+            id,
+            who,
+            wire,
+            self.shared.budget.reserve_for_guest(),
+            &self.shared,
+        ));
         self.trunks[trunk].guests.insert(mount, slot);
         match self.shared.formats.check(format) {
             Ok(()) => self.store_news().for_each(|news| self.send(slot, ToClient::Store(news))),

@@ -9,11 +9,10 @@ use crate::state::State;
 impl Leader {
     /// Returns whether that has taken full effect.
     pub(crate) fn revoke(&mut self, who: Principal, state: &State) -> bool {
-        let is_revoked = state.revoked().contains(&who);
-        if !is_revoked {
+        if !state.revoked().contains(&who) {
             self.intake.push(Command::Revoke(who));
         }
-        is_revoked && !state.sessions().has_any_of(who)
+        state.has_shut_out(who)
     }
 
     /// Looks at the sessions only once after each revocation.
@@ -27,8 +26,7 @@ impl Leader {
 
 /// With no session left, a revoked client may only find out what it has lost.
 pub(super) fn is_shut_out(who: Principal, request: &Request, state: &State) -> bool {
-    state.revoked().contains(&who)
-        && !state.sessions().has_any_of(who)
+    state.has_shut_out(who)
         && !matches!(*request, Request::Hello { resume: Some(session), .. } | Request::Goodbye { session, .. }
             if !state.sessions().is_live(session))
 }
