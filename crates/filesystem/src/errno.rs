@@ -8,6 +8,9 @@ pub type Result<T, E = Errno> = std::result::Result<T, E>;
 /// No program gets it.
 pub(crate) const NOT_AT_END: Errno = Errno::SPIPE;
 
+/// Nor this one.
+pub(crate) const INTO_KEPT_TREE: Errno = Errno::REMOTE;
+
 pub(crate) fn errno(error: FsError, is_lock: bool) -> Errno {
     match error {
         FsError::NotFound => Errno::NOENT,
@@ -29,6 +32,7 @@ pub(crate) fn errno(error: FsError, is_lock: bool) -> Errno {
         FsError::Exhausted if is_lock => Errno::NOLCK,
         FsError::Exhausted | FsError::NoSpace | FsError::XattrsFull => Errno::NOSPC,
         FsError::NotAtEnd => NOT_AT_END,
+        FsError::IntoKeptTree => INTO_KEPT_TREE,
         FsError::Revoked => Errno::KEYREVOKED,
         FsError::WrongVersion => Errno::PROTONOSUPPORT,
         FsError::Busy => Errno::BUSY,

@@ -33,4 +33,5 @@ A user's job is refused from a sandbox with mounts of its own below the director
 - What root mounts inside a running job's directory does not reach views that are older than the job.
 - A view behind a user's FUSE mount, which root can't enter, gets no public mount.
 - A view that is made read-only without the mounts below it, after a job has started, keeps that job's directory writable. So it does any other mount.
-- The look for covered mounts goes by paths. A rename of a directory above, timed to fall within both looks, would hide one from it.
+
+The look for covered mounts went by paths at first, so [a rename could hide one](renames-hide-a-mount.md).

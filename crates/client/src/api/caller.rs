@@ -22,6 +22,9 @@ pub struct Caller {
     pub drops_privileges: bool,
     /// Its rename leaves a whiteout under the old name, as `RENAME_WHITEOUT` does for an overlay.
     pub leaves_whiteout: bool,
+    /// It may have mounts in what it moves, of which the cluster knows nothing. So it puts no directory into a kept tree, and begins to
+    /// keep none that has entries: see [`IntoKeptTree`](crate::FsError::IntoKeptTree).
+    pub may_have_mounts: bool,
     /// Its change returns only once it is saved, as all do with [`Config::synchronous`](crate::Config::synchronous).
     pub synchronous: bool,
     pub standing: Standing,

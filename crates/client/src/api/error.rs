@@ -33,6 +33,9 @@ pub enum FsError {
     /// across a quota's edge, have those written back too.
     #[error("that could be saved without a copy across the edge of a job, or of a quota")]
     AheadOfCopy { has_stores: bool },
+    /// Nothing was done, since the caller [may have mounts](crate::Caller::may_have_mounts). Call again if there are none in that directory.
+    #[error("the cluster would remove a directory in which something may be mounted")]
+    IntoKeptTree,
     /// `EMLINK`
     #[error("too many links")]
     TooManyLinks,

@@ -164,6 +164,7 @@ operations! {
     WayToClaim { dir: Ino, top: Option<Ino> } -> Option<Ino>;
     ExpiryOf { dir: Ino } -> Option<Box<deputy_proto::Expiry>>;
     /// Has the cluster remove a tree that no job has. Its time begins once that is saved.
+    /// A tree that is kept already under another name moves to the place of `expiry`, in the same step.
     SetExpiry { dir: Ino, expiry: Box<deputy_proto::Expiry> } -> ();
     /// For a tree whose job has gone. Counts its expiry's time by `clock`. If that is up, ends any claim, moves the tree aside, and
     /// returns where to. The caller removes it.

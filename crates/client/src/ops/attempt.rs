@@ -182,6 +182,16 @@ impl<'a> Attempt<'a> {
         }
     }
 
+    /// Returns the directories that it has passed, and the one at which it has ended. That is the root at the latest.
+    pub(super) fn climb(&mut self, mut dir: Ino, is_end: impl Fn(Ino) -> bool) -> OpResult<(Vec<Ino>, Ino)> {
+        let mut passed = Vec::new();
+        while dir != Ino::ROOT && !is_end(dir) && !passed.contains(&dir) {
+            passed.push(dir);
+            dir = self.ensure_anchored(dir)?;
+        }
+        Ok((passed, dir))
+    }
+
     /// No change is made without a right, and each right says what volume its inode is in.
     #[inline]
     pub(super) fn refuse_if_claimed(&mut self, ino: Ino) -> OpResult<()> {

@@ -10,6 +10,7 @@ use deputy_proto::{
 };
 
 use super::attempt::Attempt;
+use super::kept_trees;
 use super::locks;
 use super::open_modes::ensure_open_mode;
 use crate::api::{FsError, Handle, Hindrance};
@@ -81,6 +82,9 @@ fn declare(at: &mut Attempt<'_>, top: Ino, claim: Claim<'_>, expiry: Option<&Exp
             if !at.access(top).claim(true)? {
                 return Err(FsError::NotPermitted.into());
             }
+            if expiry.is_some() {
+                kept_trees::refuse_late_start(at, top)?;
+            }
             spare_lineage(at, top)?;
             if mark(at.wb.cache[top].xattrs().clone()).bytes() > MAX_XATTR_BYTES {
                 return Err(FsError::XattrsFull.into());
@@ -99,23 +103,9 @@ fn declare(at: &mut Attempt<'_>, top: Ino, claim: Claim<'_>, expiry: Option<&Exp
 
 /// `dir`, and then each directory above it.
 pub(super) fn lineage(at: &mut Attempt<'_>, dir: Ino) -> OpResult<Vec<Ino>> {
-    let (mut dirs, last) = climb(at, dir, |_| false)?;
+    let (mut dirs, last) = at.climb(dir, |_| false)?;
     dirs.extend((last == Ino::ROOT).then_some(last));
     Ok(dirs)
-}
-
-/// Returns the directories that it has passed, and the one at which it has ended. That is the root at the latest.
-pub(super) fn climb(
-    at: &mut Attempt<'_>,
-    mut dir: Ino,
-    is_end: impl Fn(Ino) -> bool,
-) -> OpResult<(Vec<Ino>, Ino)> {
-    let mut passed = Vec::new();
-    while dir != Ino::ROOT && !is_end(dir) && !passed.contains(&dir) {
-        passed.push(dir);
-        dir = at.ensure_anchored(dir)?;
-    }
-    Ok((passed, dir))
 }
 
 pub(super) fn way_from(at: &mut Attempt<'_>, dir: Ino, top: Option<Ino>) -> OpResult<Option<Ino>> {

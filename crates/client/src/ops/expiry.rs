@@ -7,7 +7,7 @@ use std::time::Duration;
 use deputy_proto::{Expiry, Ino, Kind, MAX_XATTR_BYTES, Mode, Place, Target, Timestamp};
 
 use super::attempt::Attempt;
-use super::{claims, names};
+use super::{claims, kept_trees, names};
 use crate::api::{FsError, Unnamed, Victim};
 use crate::runtime::OpResult;
 
@@ -25,8 +25,18 @@ pub(super) fn put_off(at: &mut Attempt<'_>) -> OpResult<()> {
 pub(super) fn begin(at: &mut Attempt<'_>, dir: Ino, expiry: &Expiry) -> OpResult<()> {
     let node = at.ensure_whole(dir, Mode::Write)?;
     let (home, bytes) = (node.home(), node.xattrs().clone().with_expiry(Some(expiry)).bytes());
+    let earlier = Expiry::of(node.xattrs());
     if bytes > MAX_XATTR_BYTES {
         return Err(FsError::XattrsFull.into());
+    }
+    kept_trees::refuse_late_start(at, dir)?;
+    if let Some(Expiry { place, has_struck, .. }) = earlier {
+        if has_struck || !is_at(at, dir, &place)? {
+            return Err(FsError::Stale.into());
+        }
+        if place != expiry.place {
+            return names::rename_and_mark(at, &place, &expiry.place, |it| it.with_expiry(Some(expiry)));
+        }
     }
     at.wb.ensure_space(home)?;
     at.wb.ensure_credit(home)?;

@@ -14,6 +14,7 @@ mod expiry;
 mod fence;
 mod files;
 mod foresight;
+mod kept_trees;
 mod locks;
 mod lookup;
 mod lost_races;

@@ -13,7 +13,7 @@ use super::attempt::Attempt;
 use super::lost_races::unless_gone;
 use super::open_modes::ensure_right_to_open;
 use super::permission::SET_GID;
-use super::{claims, edges, files, lost_stores, relocate, room, xattrs};
+use super::{claims, edges, files, kept_trees, lost_stores, relocate, room, xattrs};
 use crate::api::{Caller, Created, Found, FsError, NewInode, Opened, Standing, Stat, Unnamed, Victim};
 use crate::cache::{Dentry, Node};
 use crate::runtime::OpResult;
@@ -354,6 +354,9 @@ fn rename_with(
     if from.dir != to.dir {
         at.access(to.dir).change_entries()?;
         at.access(target.ino).move_to_another_parent()?;
+        if is_dir {
+            kept_trees::refuse_move_in(at, from.dir, to.dir)?;
+        }
     }
     let time = change_time(at, from.dir).max(change_time(at, to.dir));
     let mut whiteout = None;
@@ -389,6 +392,9 @@ fn exchange(at: &mut Attempt<'_>, sides: [(Place, Target); 2]) -> OpResult<()> {
         at.access(from).remove(&at.wb.cache[target.ino])?;
         if from != to {
             at.access(target.ino).move_to_another_parent()?;
+        }
+        if target.kind == Kind::Dir {
+            kept_trees::refuse_move_in(at, from, to)?;
         }
     }
     let time = change_time(at, one).max(change_time(at, other));

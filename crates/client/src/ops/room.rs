@@ -18,7 +18,7 @@ use deputy_proto::probe::{self, Bug};
 use deputy_proto::{Account, Amount, Change, Charge, Ino, Instant, Kind, Query, Quota, Seq, ShardId};
 
 use super::attempt::Attempt;
-use super::claims::{climb, lineage};
+use super::claims::lineage;
 use crate::api::FsError;
 use crate::cache::Meter;
 use crate::runtime::{OpError, OpResult, Wait};
@@ -90,8 +90,8 @@ fn refuse_edge_of_count(at: &mut Attempt<'_>, from: Ino, to: Ino) -> OpResult<()
     if [from, to].iter().all(|&dir| at.wb.cache[dir].volume().is_none()) {
         return Ok(());
     }
-    let (mut entered, top) = climb(at, to, |dir| dir == from)?;
-    let (left, common) = climb(at, from, |dir| dir == top || entered.contains(&dir))?;
+    let (mut entered, top) = at.climb(to, |dir| dir == from)?;
+    let (left, common) = at.climb(from, |dir| dir == top || entered.contains(&dir))?;
     entered.truncate(entered.iter().position(|&dir| dir == common).unwrap_or(entered.len()));
     match entered.iter().chain(&left).any(|&dir| at.wb.cache[dir].xattrs().is_counting()) {
         true => {

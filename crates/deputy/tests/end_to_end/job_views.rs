@@ -100,6 +100,20 @@ fn no_job_uncovers_what_a_sandbox_hides_while_it_runs_or_as_it_ends() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: the public mount stays writable")]
+fn a_view_that_is_made_read_only_during_a_job_is_so_in_its_directory_too() {
+    let known = "known issue: the public mount stays writable";
+    // Before Linux 6.18 there is no public mount.
+    let cluster = shared_cluster("mkdir job").expect(known);
+    let mut view = View::new(&cluster, "view", "unshare", "true");
+    on_the_worker(&cluster, "deputy job start mnt0/job");
+    assert_eq!(view.run("mount -o remount,bind,ro mnt0; why touch mnt0/f"), "Read-only file system");
+    let answer = view.run("why touch mnt0/job/f");
+    on_the_worker(&cluster, "deputy job finish mnt0/job");
+    assert_ne!(answer, "ok", "{known}");
+}
+
+#[test]
 fn a_users_sandbox_that_starts_during_a_job_outlasts_it_and_writes_in_the_next() {
     let Some(cluster) = shared_cluster("mkdir job other; touch job/key; chown 4321 job other") else {
         return;

@@ -222,17 +222,30 @@ fn roots_keep_for_another_user_empties_only_that_users_directories() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: expiry removes what a sandbox has read-only")]
 fn a_users_keep_spares_what_that_user_has_mounted_read_only() {
-    let cluster = cluster_with("mkdir -p mine/project/fixed; touch mine/project/fixed/f; chown -R 4321 mine");
+    let cluster = cluster_with(
+        "mkdir -p mine/{project/sub/fixed,plain}; touch mine/project/sub/fixed/f; chown -R 4321 mine",
+    );
     let script = r#"
-        chmod 755 ..; keep job 0s --user 4321; mount --bind -o ro mine/project/fixed{,}
-        as_user() { setpriv --reuid 4321 --regid 4321 --clear-groups "$@"; }
-        as_user rm mine/project/fixed/f 2>&1 | grep -c Read-only || :
-        as_user mv mine/project job"#;
-    assert_eq!(with_kept_trees(&cluster, script), "1\n");
-    let left = bash(&cluster.mount(1), "find -path '*/fixed/f'");
-    assert!(!left.is_empty(), "known issue: expiry removes what a sandbox has read-only");
+        chmod 755 ..; keep job 0s --user 4321; mount --bind -o ro mine/project/sub/fixed{,}
+        rename() { python3 -c '
+import ctypes, errno, os, sys
+libc = ctypes.CDLL(None, use_errno=True)
+os.setgid(4321); os.setuid(4321); exec(os.getenv("FIRST", ""))
+old, new, how = map(os.fsencode, sys.argv[1:])
+failed = libc.renameat2(-100, old, -100, new, int(how))
+print(errno.errorcode[ctypes.get_errno()] if failed else "ok")' "$@"; }
+        rename mine/project job/project 0; rename mine/project/sub job/d/e/sub 0
+        rename mine/project job/d 2; rename job/d mine/project 2
+        # Its table of mounts has only what is below its root.
+        FIRST='assert libc.unshare(0x10000000) == 0; os.chroot("mine/plain")' rename mine/project job/project 0
+        rename mine/project mine/plain/project 0; rename mine/plain job/plain 0
+        rename mine/plain/project mine/project 0; rename mine/plain job/plain 0"#;
+    assert_eq!(
+        with_kept_trees(&cluster, script).replace('\n', " "),
+        "EXDEV EXDEV EXDEV EXDEV EXDEV ok EXDEV ok ok "
+    );
+    assert_eq!(bash(&cluster.mount(1), "ls; find -type f"), "mine\n./mine/project/sub/fixed/f\n");
 }
 
 #[test]

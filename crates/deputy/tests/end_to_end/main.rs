@@ -76,6 +76,7 @@ mod restored_state;
 mod revocation;
 mod s3;
 mod s3_settings;
+mod sandboxes;
 mod sealed_readers;
 mod seals;
 mod second_mount;

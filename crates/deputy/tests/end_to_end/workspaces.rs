@@ -46,16 +46,20 @@ pub(crate) fn processes_of_job(cluster: &TestCluster) -> [Pid; 2] {
 }
 
 pub(crate) fn processes_of_job_in(dir: &std::path::Path) -> [Pid; 2] {
+    find_processes_of_job(dir).unwrap()
+}
+
+pub(crate) fn find_processes_of_job(dir: &std::path::Path) -> Option<[Pid; 2]> {
     let words = format!("\0{}\0deputy:", dir.display());
     let mut all = fs::read_dir("/proc").unwrap().flatten().map(|it| it.path());
     // A stranger's command line can't be read while that waits for a paused mount.
     let has = |process: &std::path::Path, file, text: &str| {
         fs::read_to_string(process.join(file)).is_ok_and(|it| it.contains(text))
     };
-    let daemon = all.find(|it| has(it, "comm", "deputy-jobmount") && has(it, "cmdline", &words)).unwrap();
+    let daemon = all.find(|it| has(it, "comm", "deputy-jobmount") && has(it, "cmdline", &words))?;
     let status = fs::read_to_string(daemon.join("status")).unwrap();
     let field = |name| status.lines().find_map(|it| it.strip_prefix(name)).unwrap().trim().parse().unwrap();
-    ["PPid:", "Pid:"].map(|name| Pid::from_raw(field(name)).unwrap())
+    Some(["PPid:", "Pid:"].map(|name| Pid::from_raw(field(name)).unwrap()))
 }
 
 #[test]

@@ -19,9 +19,10 @@ impl<H: Host> Filesystem<H> {
         for half in &halves {
             self.await_recipients(&self.inspect_cache(|cache| cache.movers_ahead_of(half))).await;
         }
-        let other_dir = new.dir;
-        let outcome = self.call(origin, op::Rename { from: old, to: new, victim: Victim::Exchanged }).await;
-        self.changed(origin, other_dir);
+        let call = || op::Rename { from: old.clone(), to: new.clone(), victim: Victim::Exchanged };
+        let attempt = |origin| self.call(origin, call());
+        let outcome = self.move_unless_mounted_in(origin, &[&old.name, &new.name], attempt).await;
+        self.changed(origin, new.dir);
         let moved = outcome.iter().flat_map(|it| [it.ino, it.replaced.unwrap_or(it.ino)]);
         for (half, ino) in Vec::from_iter(halves.iter().zip(moved)) {
             self.changed(origin, ino);

@@ -115,7 +115,7 @@ pub struct Filesystem<H> {
 #[derive(Clone, Copy)]
 pub struct Origin {
     id: CallId,
-    /// These ten are the [`Caller`]'s.
+    /// These eleven are the [`Caller`]'s.
     uid: u32,
     gid: u32,
     umask: u16,
@@ -123,6 +123,7 @@ pub struct Origin {
     watches: bool,
     drops_privileges: bool,
     leaves_whiteout: bool,
+    may_have_mounts: bool,
     synchronous: bool,
     writer: Option<WriterId>,
     other_sides: OtherSides,
@@ -181,6 +182,7 @@ impl Origin {
             watches,
             drops_privileges,
             leaves_whiteout,
+            may_have_mounts,
             synchronous,
             writer,
             other_sides,
@@ -194,6 +196,7 @@ impl Origin {
             watches,
             drops_privileges,
             leaves_whiteout,
+            may_have_mounts,
             synchronous,
             standing,
             writer,
@@ -282,6 +285,7 @@ impl<H: Host> Filesystem<H> {
             watches,
             drops_privileges,
             leaves_whiteout: false,
+            may_have_mounts: false,
             synchronous: false,
             writer: None,
             other_sides: OtherSides::Saved,

@@ -4,12 +4,12 @@ use bytes::Bytes;
 use deputy_client::{Found, LookupResult, NewInode, Operation, Stat, Unnamed, Victim, op};
 use deputy_kernel_cache::{Cycle, Dentry, EntryFor, NodeId, Reply, Source};
 use deputy_proto::probe::Defence;
-use deputy_proto::{Ino, Kind};
+use deputy_proto::{Ino, Kind, Name};
 
 use super::attributes::attr_reply;
 use super::revalidations::LOOK_INTERVAL;
 use super::{Filesystem, Origin};
-use crate::errno::{Errno, Result, errno};
+use crate::errno::{Errno, INTO_KEPT_TREE, Result, errno};
 use crate::host::{Host, Mounted};
 use crate::reply::{Cacheable, EntryReply, LookupReply};
 
@@ -356,7 +356,8 @@ impl<H: Host> Filesystem<H> {
             victim: if replace { victim } else { Victim::None },
         };
         self.cache.lock().begin_removal();
-        let outcome = self.call_sparing(origin, rename.victim, call).await;
+        let attempt = |origin| self.call_sparing(origin, rename.victim, &call);
+        let outcome = self.move_unless_mounted_in(origin, &[&old.name], attempt).await;
         if let Ok(Unnamed { ino, .. }) = outcome
             && self.host.drops_names_at_once()
         {
@@ -388,6 +389,28 @@ impl<H: Host> Filesystem<H> {
         };
         let reply = self.reply(origin, say).await;
         outcome.map(|_| reply)
+    }
+
+    /// Makes an `attempt` to move what has the `names`. No directory with its mover's mounts in it comes into a kept tree, since the
+    /// cluster would remove what they protect. The kernel lets nothing else move to another directory meanwhile.
+    pub(super) async fn move_unless_mounted_in<F: Future<Output = Result<Unnamed>>>(
+        &self,
+        mut origin: Origin,
+        names: &[&Name],
+        attempt: impl Fn(Origin) -> F,
+    ) -> Result<Unnamed> {
+        origin.may_have_mounts = true;
+        loop {
+            match attempt(origin).await {
+                Err(INTO_KEPT_TREE) => origin.may_have_mounts = false,
+                outcome => return outcome,
+            }
+            for &name in names {
+                if Box::pin(self.host.has_mounts_below(origin.request.thread, name.clone())).await {
+                    return Err(Errno::XDEV);
+                }
+            }
+        }
     }
 
     /// For a call after which the kernel will mark the directory `victim` as removed. Fails with `ESTALE` if that would be untrue.

@@ -208,7 +208,8 @@ impl Responder {
                 let place =
                     Place { dir: Ino(parent), name: Name::new(&name).context("no file can have that name")? };
                 let expiry = Box::new(Expiry::new(place, keep, user));
-                Ok(to_value(self.call(op::SetExpiry { dir: Ino(dir), expiry })?)?)
+                let caller = Caller { may_have_mounts: true, ..Caller::default() };
+                Ok(to_value(self.call_as(caller, op::SetExpiry { dir: Ino(dir), expiry })?)?)
             }
             Request::ShowLoss => Ok(to_value(self.show_loss(is_owner))?),
             Request::ShowTerms => Ok(to_value(&self.profile.terms)?),
@@ -239,14 +240,14 @@ impl Responder {
     }
 
     fn call<O: Operation>(&self, call: O) -> Result<O::Output, FsError> {
+        self.call_as(Caller::default(), call)
+    }
+
+    fn call_as<O: Operation>(&self, caller: Caller, call: O) -> Result<O::Output, FsError> {
         let (sender, receiver) = mpsc::sync_channel(1);
         // The kernel's numbers are lower, and each command has a thread.
         let id = CallId(1 << 60 | u64::from(gettid().as_raw_pid().cast_unsigned()));
-        self.site
-            .mount
-            .host()
-            .driver
-            .call(id, Caller::default(), call, move |outcome| drop(sender.send(outcome)));
+        self.site.mount.host().driver.call(id, caller, call, move |outcome| drop(sender.send(outcome)));
         receiver.recv().expect("every call is answered")
     }
 }

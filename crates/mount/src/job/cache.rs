@@ -19,6 +19,7 @@ use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 
 use super::graft::{inode, path_of};
+use super::sandbox::Sight;
 use super::user::User;
 use crate::control::bulk::Purpose;
 use crate::control::bulk::command::Delegate;
@@ -76,6 +77,14 @@ impl CacheOption {
         Ok(CacheOption { parent, ..self.clone() })
     }
 
+    /// A clone would let the user read what is hidden by a mount in SRC, whose directory is in `sight`.
+    pub(super) fn ensure_bare(&self, sight: Option<&Sight>) -> Result<()> {
+        let mounts = sight.map(Sight::mountpoints).transpose()?.unwrap_or_default();
+        let is_bare = !mounts.iter().any(|it| it.starts_with(&self.name));
+        ensure!(is_bare, "something is mounted in {}", self.src().display());
+        Ok(())
+    }
+
     pub(super) fn src(&self) -> PathBuf {
         Path::new(&self.parent).join(&self.name)
     }
@@ -98,6 +107,8 @@ pub(super) struct Cache {
     option: CacheOption,
     /// On the job's own mount.
     parent: OwnedFd,
+    /// The same in the sandbox of the job's user.
+    sight: Option<Sight>,
     user: Option<User>,
 }
 
@@ -130,7 +141,11 @@ impl Cache {
         };
         let (option, parent) =
             acting(user, find).with_context(|| format!("--cache {}", option.src().display()))?;
-        Ok(Cache { option, parent, user: user.cloned() })
+        Ok(Cache { option, parent, sight: None, user: user.cloned() })
+    }
+
+    pub(super) fn seen_by(self, sight: Option<Sight>) -> Cache {
+        Cache { sight, ..self }
     }
 
     pub(super) fn parent(&self) -> BorrowedFd<'_> {
@@ -169,8 +184,13 @@ impl Cache {
         let source = (self.parent.as_fd(), &*self.option.name);
         let open = || self.acting(|| Ok(unless_missing(enter(source.0, source.1))?));
         let Some(first) = open()? else { return Ok(false) };
-        let copy =
-            |it: BorrowedFd<'_>| self.delegate().copy(it, (place, name), Purpose::Cache, &self.option.src());
+        let copy = |it: BorrowedFd<'_>| {
+            let copy = self.delegate().copy(it, (place, name), Purpose::Cache, &self.option.src())?;
+            match self.option.ensure_bare(self.sight.as_ref()) {
+                Ok(()) => Ok(copy),
+                Err(refusal) => copy.undo().and(Err(refusal)),
+            }
+        };
         copy_one_version(first, source, open, copy, IfMissing::Undo)
     }
 
@@ -222,17 +242,11 @@ impl Cache {
                 let place = (bench.as_fd(), versions::TREE.as_ref());
                 self.delegate().copy(copy.as_fd(), place, purpose, dest)?.keep()?;
                 request_syncfs(parent)?;
-                self.acting(|| {
-                    self.ensure_at_its_path().and_then(|()| Ok(take_place(bench.as_fd(), parent, name)?))
-                })
+                self.replace_by(bench.as_fd(), &new)
             };
             let outcome = replace();
             let tidy_up = || match &outcome {
-                Ok(Some(old)) => {
-                    let home = versions::home_of(*old);
-                    self.acting(|| Ok(renameat_with(parent, &new, parent, &home, RenameFlags::NOREPLACE)?))?;
-                    self.expire(bench.as_fd(), &home, TIME_TO_CLONE)
-                }
+                Ok(Some(old)) => self.expire(bench.as_fd(), &versions::home_of(*old), TIME_TO_CLONE),
                 Ok(None) => self.acting(|| Ok(unlinkat(parent, &new, AtFlags::REMOVEDIR)?)),
                 Err(_) => self.expire(bench.as_fd(), &new, Duration::ZERO),
             };
@@ -246,6 +260,40 @@ impl Cache {
         })
     }
 
+    /// Gives SRC's name to the version in `bench`, which is called `new`. Returns the inode number of the one that has had it.
+    ///
+    /// The exchange can wait for other mounts, and SRC's directory be moved meanwhile. So it is undone unless a second look agrees.
+    fn replace_by(&self, bench: BorrowedFd<'_>, new: &OsStr) -> Result<Option<u64>> {
+        let own = self.acting(|| self.ensure_at_its_path().and_then(|()| Ok(version_in(bench)?)))?;
+        let Some(old) = self.exchange(bench, new)? else { return Ok(None) };
+        let Err(moved) = self.acting(|| self.ensure_at_its_path()) else { return Ok(Some(old)) };
+        if self.exchange(bench, new).is_ok_and(|it| it.is_none_or(|it| it == own)) {
+            return Err(moved);
+        }
+        // That ends its expiry.
+        let left = format!(".deputy-left-{}", inode(bench)?);
+        self.acting(|| Ok(renameat_with(self.parent(), new, self.parent(), &left, RenameFlags::NOREPLACE)?))?;
+        Err(moved.context(format!("an earlier version is left in {left}")))
+    }
+
+    /// For a user in a sandbox that is done there, where a version with the user's mounts in it can't come into a kept tree.
+    fn exchange(&self, bench: BorrowedFd<'_>, new: &OsStr) -> Result<Option<u64>> {
+        let name = &self.option.name;
+        let Some(Sight { namespace, dir }) = &self.sight else {
+            return self.acting(|| Ok(take_place(bench, self.parent(), name)?));
+        };
+        let exchange = || {
+            let seen = enter(dir.as_fd(), new)?;
+            ensure!(inode(seen.as_fd())? == inode(bench)?, "{} has been moved", new.display());
+            Ok(take_place(seen.as_fd(), dir.as_fd(), name)?)
+        };
+        let explain = |error| self.option.ensure_bare(self.sight.as_ref()).err().unwrap_or(error);
+        let old = namespace.visit(|_| self.acting(exchange)).map_err(explain)?;
+        request_syncfs(dir.as_fd())?;
+        Ok(old)
+    }
+
+    /// `dir` must be empty, or kept still. It gets that `name` in the same step.
     fn expire(&self, dir: BorrowedFd<'_>, name: &OsStr, keep: Duration) -> Result<()> {
         let (parent, user) =
             (inode(self.parent.as_fd())?, self.user.as_ref().map_or(0, |it| it.uid().as_raw()));
@@ -314,12 +362,16 @@ fn ensure_replaceable(parent: BorrowedFd<'_>, name: &OsStr) -> io::Result<()> {
     }
 }
 
+fn version_in(bench: BorrowedFd<'_>) -> Result<u64, Errno> {
+    Ok(statat(bench, versions::TREE, AtFlags::SYMLINK_NOFOLLOW)?.st_ino)
+}
+
 /// Returns the inode number of the version that has had the name.
 fn take_place(bench: BorrowedFd<'_>, parent: BorrowedFd<'_>, name: &OsStr) -> Result<Option<u64>, Errno> {
     for _ in 0..ATTEMPTS {
         let rename = |how| renameat_with(bench, versions::TREE, parent, name, how);
         if unless_missing(rename(RenameFlags::EXCHANGE))?.is_some() {
-            return Ok(Some(statat(bench, versions::TREE, AtFlags::SYMLINK_NOFOLLOW)?.st_ino));
+            return version_in(bench).map(Some);
         }
         match rename(RenameFlags::NOREPLACE) {
             Err(Errno::EXIST) => {}

@@ -44,7 +44,7 @@ impl Claimant {
         let label = Bytes::from(label.to_owned());
         let call =
             op::Claim { dir, token: RandomState::new().hash_one(()), label, expiry: expiry.map(Box::new) };
-        let driver = self.driver().clone();
+        let (driver, caller) = (self.driver().clone(), Caller { may_have_mounts: true, ..caller });
         self.driver().call(CALL, caller.clone(), call, move |outcome| match (outcome, limits) {
             (Ok(None), Some(limits)) => {
                 let call = op::SetQuota { dir, limits, counts_entries: true };
@@ -58,6 +58,9 @@ impl Claimant {
             }
             (Err(FsError::NotPermitted), _) => {
                 done(Err(anyhow!("it is in another user's kept tree, whose removal a job would cancel")))
+            }
+            (Err(FsError::IntoKeptTree), _) => {
+                done(Err(anyhow!("it has just been filled, so --keep is refused")))
             }
             (outcome, _) => done(outcome.map_err(Into::into)),
         });

@@ -12,7 +12,7 @@ use std::process::Stdio;
 use std::thread;
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use rustix::fs::{CWD, MemfdFlags, SealFlags, fcntl_add_seals, memfd_create};
 use rustix::mount::MountFlags;
 use rustix::process::{getpid, setsid};
@@ -22,11 +22,12 @@ use super::badge::Badge;
 use super::cache::MAX_CACHES;
 use super::graft::find;
 use super::messages::Request;
+use super::sandbox::{Sandbox, Sight};
 use super::user::{User, is_privileged};
 use super::workplace::Destination;
 use super::workspace::{Guest, JobOptions, Plan, Workspace};
-use crate::control::bulk::daemon::{Shown, mountpoints};
-use crate::kernel::{DeviceNumber, Inside, MountEntry, MountNamespace, MountTable, Peer, Purpose};
+use crate::control::bulk::daemon::Shown;
+use crate::kernel::{DeviceNumber, Inside, MountEntry, MountNamespace, Peer, Purpose};
 use crate::visits::JobName;
 use crate::workspaces::own_program;
 use crate::{control, link};
@@ -173,7 +174,8 @@ fn plan_for_user(
         .filter(|it| it.is_for(Purpose::Machine))
         .context("the mount has left its place")?;
     // Returns its path in this namespace too.
-    let locate = |descriptor| {
+    let locate = |descriptor: OwnedFd| {
+        let sight = Sight::of(descriptor.as_fd(), &namespace, &table)?;
         let shown = Shown::by(descriptor, &table, getpid())?;
         ensure!(!shown.mount.is_for(Purpose::Claim), "another job has claimed it, or has yet to be finished");
         ensure!(shown.mount.device == home.device, "it is not on this mount");
@@ -184,27 +186,21 @@ fn plan_for_user(
             .and_then(|it| it.strip_prefix(&home.root).ok())
             .context("its path can't be found")?;
         let path = PathBuf::from_iter(home.mountpoint.components().chain(below.components()));
-        Ok((shown, path))
+        Ok((shown, path, sight))
     };
-    let (shown, dir) = locate(dir)?;
-    // The job's own mounts are copies of the machine's, and the keeper works through those.
-    let (path, own) = (shown.path.unwrap_or_default(), MountTable::own()?);
-    let machines = Vec::from_iter(mountpoints(&own, |it| it.id == home.id));
-    let mut callers = mountpoints(&table, |it| it.id == shown.mount.id);
-    if let Some(hidden) = callers.find(|it| it.starts_with(&path) && !machines.contains(it)) {
-        bail!("a job would uncover what is beneath the mount on {}", hidden.display());
-    }
-    let mut guest = Guest { ino: shown.ino.0, namespace, cache_parents: Vec::new() };
+    let (shown, dir, sight) = locate(dir)?;
+    let (path, machines) = (shown.path.unwrap_or_default(), (MountNamespace::own()?, dir.clone()));
+    let sandbox = sight.map(|sight| Sandbox { sight, path, machines });
+    sandbox.iter().try_for_each(Sandbox::ensure_nothing_is_uncovered)?;
+    let mut cache_parents = Vec::new();
     for cache in &mut options.cache {
-        let (shown, parent) =
+        let (shown, parent, sight) =
             locate(next()?).with_context(|| format!("--cache {}", cache.src().display()))?;
-        // The user could read what those hide.
-        let src = shown.path.unwrap_or_default().join(&cache.name);
-        let has_mounts = mountpoints(&table, |it| it.id == shown.mount.id).any(|it| it.starts_with(&src));
-        ensure!(!has_mounts, "something is mounted in {}", cache.src().display());
         cache.parent = parent.into();
-        guest.cache_parents.push(shown.ino.0);
+        cache.ensure_bare(sight.as_ref())?;
+        cache_parents.push((shown.ino.0, sight));
     }
+    let guest = Guest { ino: shown.ino.0, namespace, sandbox, cache_parents };
     // The user may put a symbolic link into any longer path.
     Plan::for_guest(options, Destination { existing: home.mountpoint, dir }, user, guest)
 }

@@ -29,6 +29,7 @@ mod namespace;
 mod processes;
 mod public_mounts;
 mod receipt;
+mod sandbox;
 mod seccomp;
 mod step;
 mod steps;

@@ -184,7 +184,7 @@ impl Directory<'_> {
         namespace: &'a MountNamespace,
     ) -> Result<Option<Place<'a>>> {
         let Ok(below) = self.path.strip_prefix(&view.root) else { return Ok(None) };
-        if !self.is_free(view, table, None) {
+        if !self.seems_free(view, table) {
             return Ok(None);
         }
         let Ok(top) = namespace.open_top(view) else { return Ok(None) };
@@ -200,13 +200,12 @@ impl Directory<'_> {
         Ok(Some(Place { namespace, view: view.id, dir, seclusion }))
     }
 
-    /// Whether `view` shows the directory, and has no mount on or in that but for `own`.
-    fn is_free(&self, view: &MountEntry, table: &MountTable, own: Option<u64>) -> bool {
+    /// Whether `view` shows the directory, and has no mount on or in that. It goes by paths, so a rename can mislead it.
+    fn seems_free(&self, view: &MountEntry, table: &MountTable) -> bool {
         let place = |below| PathBuf::from_iter(view.mountpoint.iter().chain(Path::new(below)));
         let Ok(place) = self.path.strip_prefix(&view.root).map(place) else { return false };
-        let is_other = |it: &&MountEntry| it.parent == view.id && it.id != view.id && Some(it.id) != own;
-        table.iter().filter(is_other).all(|it| !it.mountpoint.starts_with(&place))
-            && (own.is_some() || table.walk(&place).is_some_and(|it| it.id == view.id))
+        table.children(view.id).all(|it| !it.mountpoint.starts_with(&place))
+            && table.walk(&place).is_some_and(|it| it.id == view.id)
     }
 
     /// Returns the new mount, which it has first had `announce`d, unless the place has been taken meanwhile.
@@ -216,10 +215,9 @@ impl Directory<'_> {
         announce: impl Fn(&OwnedFd) -> Result<()>,
     ) -> Result<Option<OwnedFd>> {
         let flags_if_free = |inside: &Inside, own| {
-            let table = inside.table()?;
-            anyhow::Ok(
-                table.get(place.view).filter(|view| self.is_free(view, &table, own)).map(|it| it.flags),
-            )
+            let (table, within) = (inside.table()?, inside.table_within(place.dir.as_fd())?);
+            let is_bare = within.children(place.view).all(|it| Some(it.id) == own);
+            anyhow::Ok(table.get(place.view).filter(|_| is_bare).map(|it| it.flags))
         };
         for _ in 0..ATTEMPTS {
             let Some(flags) = place.namespace.visit(|it| flags_if_free(it, None))? else { return Ok(None) };

@@ -24,6 +24,7 @@ use super::graft::{find, inode};
 use super::keep::{Keep, Wish};
 use super::messages::{Claim, Mounted, News};
 use super::public_mounts::PublicMounts;
+use super::sandbox::{Sandbox, Sight};
 use super::steps::{Description, Steps, identity_of_root};
 use super::strays::Strays;
 use super::supervisor::{Supervisor, say};
@@ -91,8 +92,9 @@ pub(super) struct Guest {
     /// The directory that the user has opened.
     pub(super) ino: u64,
     pub(super) namespace: MountNamespace,
+    pub(super) sandbox: Option<Sandbox>,
     /// Likewise for the directory that has each cache.
-    pub(super) cache_parents: Vec<u64>,
+    pub(super) cache_parents: Vec<(u64, Option<Sight>)>,
 }
 
 pub(super) struct Plan {
@@ -189,6 +191,10 @@ impl Plan {
             };
             let caches = self.find_caches(shared)?;
             let (ino, claimed) = self.claim(covered.as_fd(), worker, &mut supervisor)?;
+            self.guest
+                .iter()
+                .flat_map(|it| &it.sandbox)
+                .try_for_each(Sandbox::ensure_nothing_is_uncovered)?;
             let workplace =
                 self.destination.enter(covered, claimed.device, Elsewhere { job: name, inherited })?;
             caches.iter().try_for_each(|it| it.fill(workplace.dir()))?;
@@ -245,13 +251,10 @@ impl Plan {
     fn find_caches(&self, shared: Mounted) -> Result<Vec<Cache>> {
         let find = |(index, option)| {
             let cache = Cache::find(option, &self.destination.dir, shared.device, self.user.as_ref())?;
-            let ino = inode(cache.parent())?;
-            let is_as_opened = |it: &Guest| it.cache_parents.get(index) == Some(&ino);
-            ensure!(
-                self.guest.as_ref().is_none_or(is_as_opened),
-                "a cache's directory has been moved meanwhile"
-            );
-            Ok(cache)
+            let Some(guest) = &self.guest else { return Ok(cache) };
+            let (ino, sight): &(u64, Option<Sight>) = &guest.cache_parents[index];
+            ensure!(*ino == inode(cache.parent())?, "a cache's directory has been moved meanwhile");
+            Ok(cache.seen_by(sight.as_ref().map(Sight::try_clone).transpose()?))
         };
         self.options.cache.iter().enumerate().map(find).collect()
     }

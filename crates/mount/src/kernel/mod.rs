@@ -26,7 +26,7 @@ pub(crate) use dirty_limit::DirtyLimit;
 pub(crate) use file_leases::{LeaseFinder, leased_files};
 pub(crate) use guardian::open_switch;
 pub(crate) use mount_table::{MountEntry, MountTable, Propagation, mount_id};
-pub(crate) use mounts_below::mounted_at;
+pub(crate) use mounts_below::{has_mounts_below, mounted_at};
 pub(crate) use namespaces::{
     Inside, MountNamespace, ensure_callers_are_seen, ensure_state_is_shared, has_own_mount_namespace,
     hold_mount_namespace, is_deputy_root, pid_namespace,

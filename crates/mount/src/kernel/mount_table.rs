@@ -111,6 +111,11 @@ impl MountTable {
         self.0.iter()
     }
 
+    /// Those that are mounted on the one with `id`, which need not be in the table.
+    pub(crate) fn children(&self, id: u64) -> impl Iterator<Item = &MountEntry> {
+        self.iter().filter(move |mount| mount.parent == id && mount.id != id)
+    }
+
     /// Whether no other covers it.
     pub(crate) fn is_visible(&self, mount: &MountEntry) -> bool {
         self.walk(&mount.mountpoint).is_some_and(|it| it.id == mount.id)

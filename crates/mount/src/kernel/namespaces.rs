@@ -15,7 +15,7 @@ use rustix::fs::{
     AtFlags, CWD, Mode, OFlags, ResolveFlags, StatxAttributes, StatxFlags, fstat, openat, openat2, statx,
 };
 use rustix::mount::{UnmountFlags, unmount};
-use rustix::process::{Pid, Uid, fchdir};
+use rustix::process::{Pid, Uid, chroot, fchdir};
 use rustix::thread::{LinkNameSpaceType, UnshareFlags, move_into_link_name_space, unshare_unsafe};
 
 use super::mount_table::{MountEntry, MountTable, mount_id};
@@ -211,6 +211,14 @@ impl Inside {
         let mut text = Vec::new();
         File::from(openat(&self.0, "mountinfo", OFlags::CLOEXEC, Mode::empty())?).read_to_end(&mut text)?;
         Ok(MountTable::parse(&text))
+    }
+
+    /// The mounts on and in `dir`, and those on them, with their paths from there. No rename above `dir` changes the answer, as one can
+    /// between two paths. It makes `dir` this thread's root for good, which limits any later table too.
+    pub(crate) fn table_within(&self, dir: BorrowedFd<'_>) -> Result<MountTable> {
+        fchdir(dir)?;
+        chroot(".")?;
+        self.table()
     }
 
     /// Unmounts the topmost of `mount` and what lies on it.

@@ -35,7 +35,7 @@ use super::read_ahead::ReadAhead;
 use super::reader::Reader;
 use super::system_call::USUAL_PAGES;
 use super::tasks::{Pool, SharedWork, run};
-use crate::kernel::{Device, LeaseFinder, OwnCalls, leased_files, mounted_at};
+use crate::kernel::{Device, LeaseFinder, OwnCalls, has_mounts_below, leased_files, mounted_at};
 use crate::placement::{Placement, become_real_time};
 use crate::task::CallReader;
 
@@ -550,6 +550,11 @@ impl Kernel for Linux {
     async fn mounted_at(&self, name: Name) -> Mounted {
         let device = self.own_calls().device_number();
         self.pool.unblock(move || mounted_at(device, OsStr::from_bytes(&name))).await
+    }
+
+    async fn has_mounts_below(&self, thread: Tid, name: Name) -> bool {
+        let device = self.own_calls().device_number();
+        self.pool.unblock(move || has_mounts_below(device, thread, OsStr::from_bytes(&name))).await
     }
 
     async fn cached_size(&self, node: NodeId) -> Result<u64> {

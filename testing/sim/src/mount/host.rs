@@ -245,6 +245,10 @@ impl Kernel for Daemon {
         Mounted::Nowhere
     }
 
+    async fn has_mounts_below(&self, _: Tid, _: Name) -> bool {
+        false
+    }
+
     async fn cached_size(&self, node: NodeId) -> Result<u64> {
         Ok(self.machine().vfs.inode(node).ok_or(Errno::STALE)?.attr().size)
     }

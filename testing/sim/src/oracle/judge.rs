@@ -411,6 +411,7 @@ impl Oracle {
             (FsError::NotAtEnd, &Call::Write { position, .. }) => self.may_miss_end(pending, position),
             (FsError::Unidentified, _) => op.caller.standing == Standing::Unknown,
             (FsError::AheadOfCopy { .. }, _) => op.caller.other_sides != deputy_client::OtherSides::Saved,
+            (FsError::IntoKeptTree, _) => op.caller.may_have_mounts,
             (FsError::Interrupted, _) => pending.signal.is_some(),
             (FsError::NoSpace, Call::SetAttr { .. } | Call::Rename { .. })
                 if pending.began < self.overfull_until =>
