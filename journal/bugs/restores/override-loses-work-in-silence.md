@@ -8,6 +8,21 @@
 
 **Cost.** Up to 131,072 pairs of numbers in a shard's state.
 
-**What is left.** If the first override gave up a mount's whole session, and the mount saves nothing more there, it does not hear that a second gives up an earlier one.
-
 **Tests.** `shard: overrides::a_client_is_told_of_work_that_was_given_up_…` and `overrides::a_second_override_that_goes_further_back_is_another_loss`.
+
+## Work of an earlier session
+
+**Cause.** A hello names only the mount's last saved work. Once an override had given that up, the mount had nothing to name, and did not hear that a second override gave up an earlier session's.
+
+**Fix.** A mount that has saved work in an earlier session names its next session instead, with no work. No override can take the earlier work and leave that session, which was opened later.
+
+| Other way | Why not |
+|---|---|
+| Remember each session's work, and name the one before | One override that gives up several would be told as several losses, each of which ends a session. Accepting the first would not last |
+| A hello with all of them | It needs a new request, and a bound on the list |
+
+**Cost.** Such a mount also reports a loss if the second override takes only that empty session, as one from the same backup does.
+
+**What is left.** A mount that has had no session between the two overrides has reported the first loss only.
+
+**Test.** `overrides::so_is_one_that_gives_up_work_of_an_earlier_session`.

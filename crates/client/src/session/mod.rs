@@ -747,7 +747,7 @@ impl Sessions {
         let session = &mut self.sessions[usize::from(shard.0)];
         let stream = session.reset();
         // Only a greeting tells it if the shard gives up what it has confirmed.
-        if (session.seen.work.is_some() || session.seen.prepared.is_some())
+        if (session.seen.work.is_some() || session.seen.prepared.is_some() || session.has_older_work)
             && !self.is_closing
             && !self.is_disowned
         {

@@ -42,6 +42,8 @@ pub(crate) struct Session {
     pub(crate) loan: Option<Box<Loan>>,
     stream: Stream,
     pub(super) seen: Seen,
+    /// It has saved work in a session before the one that `seen` tells of.
+    pub(super) has_older_work: bool,
     /// Those that it has taken, and that may not be in the shard's log. The shard sees to it that they are few.
     early_grants: Vec<EarlyGrant>,
     linger: Duration,
@@ -79,6 +81,7 @@ impl Session {
             loan: None,
             stream: Stream::new(config),
             seen: Seen::default(),
+            has_older_work: false,
             early_grants: Vec::new(),
             linger: config.linger,
             space_lifetime: config.space_lifetime,
@@ -491,6 +494,10 @@ impl Session {
             self.stream.begin_after(saved);
         }
         (self.id, self.last_id) = (Some(id), Some(id));
+        if self.has_older_work {
+            // If its last work has been given up, this session stands for the older, which no override can take without it.
+            self.seen.work.get_or_insert((id, Seq(0)));
+        }
         self.lease.on_welcome(sent, lease);
         self.link.attach(server, term, sent, rt.now());
         rt.waiters_mut().wake(Wait::Attach(self.shard));
@@ -557,6 +564,7 @@ impl Session {
     /// The shard itself says so.
     pub(super) fn on_saved(&mut self, rt: &mut Runtime, through: Seq) {
         if through > self.stream.saved() {
+            self.has_older_work |= self.seen.work.is_some_and(|(id, _)| Some(id) != self.id);
             self.seen.work = self.id.map(|id| (id, through));
         }
         self.confirm(rt, through);

@@ -288,7 +288,6 @@ fn a_second_override_that_goes_further_back_is_another_loss() {
 
 /// The first gives up all of the mount's second session, and the second a part of its first.
 #[test]
-#[should_panic(expected = "known issue: a second override's loss is not told")]
 fn so_is_one_that_gives_up_work_of_an_earlier_session() {
     let cluster = TestCluster::up("--servers 1 --mounts 1 --shards 1");
     let (root, mount) = (cluster.layout.root(), cluster.mount(0));
@@ -315,5 +314,5 @@ fn so_is_one_that_gives_up_work_of_an_earlier_session() {
     assert_eq!(list(&mount), ["newer", "older"]);
     go_back_to("older");
     eventually("the mount has met the shard", || has_a_loss() || list(&mount) == ["older"]);
-    assert!(syncfs(&mount).is_err(), "known issue: a second override's loss is not told");
+    assert!(syncfs(&mount).is_err());
 }
