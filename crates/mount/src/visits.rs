@@ -26,6 +26,9 @@ const MEMORY: Duration = Duration::from_millis(100);
 /// A thread that keeps asking is still the same. So the answer that it visits from no other job is renewed by use, up to this age.
 const LONGEST_MEMORY: Duration = Duration::from_secs(2);
 
+/// A shell may change something, and then become `mv`. So its name is read again at this many uses of an answer.
+const LOOKS_AT_A_NAME: u16 = 256;
+
 pub(crate) struct Visits {
     pub(crate) notes: Notes,
     pub(crate) writers: Writers,
@@ -42,6 +45,8 @@ struct Answer {
     expiry: Instant,
     /// No use puts its expiry off beyond this.
     last_expiry: Instant,
+    /// How many more uses look at the thread's name.
+    looks_left: u16,
 }
 
 /// A thread, and what its request puts at stake.
@@ -55,6 +60,8 @@ pub(crate) struct Visit {
     /// Whether each of its jobs will ask what has become of the stake.
     pub(crate) is_noted: bool,
     pub(crate) writer: Option<Writer>,
+    /// For a change in a session, if that is by `mv`.
+    mover: Option<Writer>,
 }
 
 /// The change must be saved before it is answered. It then needs no note, filter or link.
@@ -82,15 +89,16 @@ impl Visits {
     }
 
     /// Keep what it returns until the change has been made.
-    pub(crate) fn begin_change(&self, visit: Visit) -> Result<Option<Change<'_>>, MustSave> {
+    pub(crate) fn begin_change(&self, visit: Visit) -> Result<[Option<Change<'_>>; 2], MustSave> {
         let writer = visit.writer.filter(|_| visit.is_heard && visit.is_noted).ok_or(MustSave)?;
-        self.writers.begin_change(writer).map_err(|_| MustSave)
+        let begin = |writer| self.writers.begin_change(writer).map_err(|_| MustSave);
+        Ok([begin(writer)?, visit.mover.map_or(Ok(None), begin)?])
     }
 
     /// What a [look](Self::look) has just found, which then stands for another.
     pub(crate) fn recall(&self, question: Question) -> Option<Visit> {
         if question.1.is_none() && self.hears_all() {
-            return Some(Visit { is_heard: true, is_noted: true, writer: None });
+            return Some(Visit { is_heard: true, is_noted: true, writer: None, mover: None });
         }
         let ((pruned, answers), now) = (&mut *self.known.lock(), Instant::now());
         if now - *pruned > MEMORY {
@@ -99,6 +107,9 @@ impl Visits {
         }
         let answer = answers.get_mut(&question).filter(|it| now < it.expiry)?;
         answer.expiry = answer.last_expiry.min(now + MEMORY);
+        if answer.looks_left > 0 && answer.visit.mover.is_none() {
+            (answer.looks_left, answer.visit.mover) = (answer.looks_left - 1, Writer::move_by(question.0));
+        }
         Some(answer.visit)
     }
 
@@ -121,7 +132,9 @@ impl Visits {
             let mut visitors = jobs.iter().take_while(|job| !self.own.contains(job));
             visitors.all(|&job| self.notes.leave(job, stake).is_ok())
         };
+        let may_move = stake == Some(Stake::Changes) && matches!(writer, Some(Writer::Session(_)));
         let visit = Visit {
+            mover: may_move.then(|| Writer::move_by(thread)).flatten(),
             is_heard: self.hears_all()
                 || jobs
                     .iter()
@@ -132,7 +145,11 @@ impl Visits {
         };
         let now = Instant::now();
         let last_expiry = now + if is_ours { LONGEST_MEMORY } else { MEMORY };
-        self.known.lock().1.insert((thread, stake), Answer { visit, expiry: now + MEMORY, last_expiry });
+        let looks_left = if may_move { LOOKS_AT_A_NAME } else { 0 };
+        self.known
+            .lock()
+            .1
+            .insert((thread, stake), Answer { visit, expiry: now + MEMORY, last_expiry, looks_left });
         visit
     }
 }

@@ -41,8 +41,9 @@ Only a sync orders these.
 - **A copy by one writer, and a removal by another.** A mapping or descriptor counts for the writer that has opened it, whoever inherits it. It is a known issue.
   Nothing that a mount sees tells such a pair from two strangers: directories and links are moved unread, and the two sessions may share only `init`. So the removal would have to wait for everybody's work, and one job's loss would refuse everybody's removals.
   To go by the user would do that to a farm whose jobs all have one. To go by the sessions of all ancestors would join all that one runner or one login server has started. `sudo` and `su` are the part that can be told.
-- **Two mounts of one machine, for a writer that is no job.** That is a move between two file systems, which no other orders either. To order it would have a session wait for one cluster when it removes a file from another.
-- A move by one thread of a process whose other thread has finished the lost job. That process has been told, and nothing shows which of its threads have listened.
+  No rule can mend it and have nobody wait for a stranger. Take one session that reads a file and writes the same bytes into a job, and a second that then removes the file. That is a move if they are one script, and an eviction from a cache if they are not. Both send the same requests, so a mount must refuse both or neither. If it refuses both, whoever can read a file can keep its owner from removing it.
+- **Two mounts of one machine, for a writer that is no job, and any program but [`mv`](../../bugs/jobs/mv-between-two-mounts.md).** That is a move between two file systems, which no other orders either. To order it would have a session wait for one cluster when it removes a file from another.
+- **A move by one thread of a process whose other thread has finished the lost job.** Take a runner whose first thread copies an input into a job, whose second runs `deputy job finish`, and whose first then removes the input. If the second has told the first through their memory, that is the cleaning up which must work. If not, it is this loss. Both make the same system calls, so no mount can allow one and refuse the other.
 - Overwriting bytes in place, which leaves a version.
 - Before Linux 6.18, what a job writes to the machine's mounts, since those keep no links there.
 

@@ -1,7 +1,7 @@
 //! Moves across the edge of a job or of a quota lose no synced file, wherever a daemon dies.
 
 use std::fs::{self, File};
-use std::process::Command;
+use std::process::{Command, Stdio};
 
 use deputy_local::Node;
 use rustix::fs::{FlockOperation, Mode, OFlags, flock, openat};
@@ -9,7 +9,7 @@ use rustix::io::Errno;
 use rustix::process::{Pid, Signal, kill_process};
 
 use crate::claims::lose_during_move;
-use crate::harness::{TestCluster, bash, eventually, stop, succeed, syncfs};
+use crate::harness::{NO_TIMEOUTS, TestCluster, bash, eventually, stop, succeed, syncfs};
 use crate::jobs::{Job, job};
 use crate::loss::{cluster_with, without_store};
 use crate::workspaces::{hears_all, on_the_worker, processes_of_job, processes_of_job_in, worker};
@@ -154,6 +154,71 @@ fn a_job_loses_no_file_that_it_moves_to_or_from_another_mount_of_its_machine() {
         assert_eq!(job.end().0, Some(125));
         assert_eq!(bash(&cluster.mount(0), "cat moved 2>/dev/null || cat job/moved"), "saved\n");
     }
+}
+
+/// Has `command` move `f` from the first mount to `moved` on the second, which is killed as soon as it can be. Returns what is left of it.
+fn lose_the_target_of(command: &str) -> String {
+    let cluster = TestCluster::up_uploading_all(&format!("--mounts 3 {NO_TIMEOUTS}"));
+    on_the_worker(&cluster, "mkdir mnt0/from mnt1/to; echo saved >mnt0/from/f; sync -f mnt0 mnt1");
+    without_store(&cluster, || {
+        let mut mover = worker(&cluster, command).stderr(Stdio::null()).spawn().unwrap();
+        eventually("it is copied", || {
+            fs::metadata(cluster.mount(1).join("to/moved")).is_ok_and(|it| it.len() > 0)
+        });
+        // No other program's removals wait for that mount.
+        on_the_worker(&cluster, "touch mnt1/to/other; mkdir mnt0/d; sync mnt0; rmdir mnt0/d");
+        eventually("it has ended, or waits in its removal", || {
+            let call = fs::read_to_string(format!("/proc/{}/syscall", mover.id())).unwrap_or_default();
+            call.starts_with(&format!("{} ", nix::libc::SYS_unlinkat)) || mover.try_wait().unwrap().is_some()
+        });
+        cluster.kill(&[Node::Mount(1)]);
+        mover.wait().unwrap();
+    });
+    bash(&cluster.mount(0), "cat from/f 2>/dev/null || echo nothing")
+}
+
+#[test]
+fn mv_loses_no_file_between_two_mounts_of_a_machine() {
+    for prelude in ["", ": >mnt1/to/log; : >mnt0/from/log;"].into_iter().filter(|_| hears_all()) {
+        assert_eq!(lose_the_target_of(&format!("{prelude} exec mv mnt0/from/f mnt1/to/moved")), "saved\n");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: the only copy is removed")]
+fn nor_does_a_copy_and_a_removal_between_two_mounts_of_a_machine() {
+    let known = "known issue: the only copy is removed";
+    // Before Linux 6.18 the machine's mounts are synchronous.
+    assert!(hears_all(), "{known}");
+    assert_eq!(lose_the_target_of("cp mnt0/from/f mnt1/to/moved; exec rm mnt0/from/f"), "saved\n", "{known}");
+}
+
+/// To the mount, that is a runner which has heard of the loss on another thread, and cleans up.
+#[test]
+#[should_panic(expected = "known issue: the only copy is removed")]
+fn a_thread_removes_no_original_of_a_lost_copy_though_another_has_finished_the_job() {
+    let known = "known issue: the only copy is removed";
+    // Before Linux 6.18 there is no public mount.
+    assert!(hears_all(), "{known}");
+    let cluster = cluster_with("mkdir job; echo saved >f");
+    on_the_worker(&cluster, "deputy job start mnt0/job; cat mnt0/f");
+    let script = r#"exec python3 -uc '
+import os, shutil, subprocess, threading
+shutil.copy("mnt0/f", "mnt0/job"); input("\n")
+finish = threading.Thread(target=subprocess.run, args=["deputy job finish mnt0/job".split()])
+finish.start(); finish.join()
+print(os.path.exists("mnt0/job/f"))
+try: os.unlink("mnt0/f")
+finally: print()'"#;
+    let mut mover = without_store(&cluster, || {
+        let mut mover = start(&cluster, script);
+        mover.line();
+        kill_job_daemon(&cluster);
+        mover
+    });
+    mover.go_on();
+    assert_eq!([mover.line(), mover.line()], ["False", ""]);
+    assert!(cluster.mount(0).join("f").exists(), "{known}");
 }
 
 #[test]

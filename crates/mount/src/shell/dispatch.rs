@@ -648,14 +648,16 @@ impl Filesystem for Adapter {
     fn unlink(&self, request: &Request, dir: INodeNo, name: &OsStr, reply: ReplyEmpty) {
         let dentry = or_refuse!(self.dentry(dir, name), reply);
         let (fs, origin) = self.begin_outside_exec(request);
-        let unlink = move |origin| fs.unlink(edge::before_discard(fs, origin), dentry);
+        let thread = Tid(request.pid());
+        let unlink = move |origin| fs.unlink(edge::before_removal(fs, origin, thread), dentry);
         self.answer_cacheable(reply, self.change(request, origin, unlink), |reply, ()| reply.ok());
     }
 
     fn rmdir(&self, request: &Request, dir: INodeNo, name: &OsStr, reply: ReplyEmpty) {
         let dentry = or_refuse!(self.dentry(dir, name), reply);
         let (fs, origin) = self.begin(request);
-        let rmdir = move |origin| fs.rmdir(edge::before_discard(fs, origin), dentry);
+        let thread = Tid(request.pid());
+        let rmdir = move |origin| fs.rmdir(edge::before_removal(fs, origin, thread), dentry);
         self.acknowledge(reply, self.change(request, origin, rmdir).map(keeping_dentries));
     }
 

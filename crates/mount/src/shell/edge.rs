@@ -45,6 +45,11 @@ pub(super) fn before_discard(mount: &Mount, origin: Origin) -> Origin {
     origin.beside(other_sides(mount, &mount.host().edge.links(origin.writer())))
 }
 
+/// The same for one by `thread` that removes a name.
+pub(super) fn before_removal(mount: &Mount, origin: Origin, thread: Tid) -> Origin {
+    origin.beside(other_sides(mount, &mount.host().edge.links_with(origin.writer(), Some(thread))))
+}
+
 /// The same for a rename of whatever has the `moved` names. That of a directory is never saved without its caller's work in a job below.
 pub(super) async fn before_rename(
     mount: &Mount,
@@ -90,7 +95,7 @@ impl Sides for Linux {
             write_own_stores_back(mount, sibling_call(id), thread, writer).await?;
         }
         if is_unsaved {
-            save_beyond(mount, sibling_call(id), thread, edge.links(writer)?).await?;
+            save_beyond(mount, sibling_call(id), thread, edge.links_with(writer, Some(thread))?).await?;
         }
         Ok(())
     }

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use deputy_client::{CallId, Handle, WriterId};
 use deputy_filesystem::{Errno, Result};
-use deputy_kernel_cache::NodeId;
+use deputy_kernel_cache::{NodeId, Tid};
 use parking_lot::Mutex;
 use rustc_hash::{FxHashMap, FxHashSet};
 use tracing::warn;
@@ -121,7 +121,13 @@ impl Edge {
     }
 
     pub(super) fn links(&self, writer: Option<WriterId>) -> Result<Vec<Link>> {
-        let links = self.writers.get().map_or(Ok(Vec::new()), |it| it.elsewhere(writer.map(Writer::from)));
+        self.links_with(writer, None)
+    }
+
+    /// The same, and those on the machine's other mounts if the `remover` runs `mv`.
+    pub(super) fn links_with(&self, writer: Option<WriterId>, remover: Option<Tid>) -> Result<Vec<Link>> {
+        let (writer, remover) = (writer.map(Writer::from), remover.map(|it| it.0));
+        let links = self.writers.get().map_or(Ok(Vec::new()), |it| it.elsewhere(writer, remover));
         links
             .inspect_err(|error| warn!(%error, "cannot tell who has work across a job's edge"))
             .or(Err(Errno::IO))

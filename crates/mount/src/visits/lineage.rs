@@ -1,12 +1,16 @@
 //! The jobs that a thread belongs to, and the writer.
 
 use std::ffi::CString;
+use std::fs::File;
 use std::hash::{BuildHasher, RandomState};
+use std::io::Read;
 use std::num::NonZeroU64;
 use std::ops::ControlFlow::{Break, Continue};
 use std::{fmt, fs, io};
 
 use deputy_client::WriterId;
+use rustix::fs::fstat;
+use rustix::process::{Pid, PidfdFlags, pidfd_open};
 use serde::{Deserialize, Serialize};
 
 /// For the [notes](super::notes), and the marks of jobs whose steps a user supervises. Only root can look into it.
@@ -69,11 +73,24 @@ impl fmt::Display for JobName {
 pub(crate) enum Writer {
     Job(JobName),
     Session(u32),
+    /// One run of `mv`, whose changes count for its session too. Only that is kept in order between two of the machine's mounts, since it
+    /// removes nothing but what it has copied. It goes by a number that no later process gets.
+    Move(u32),
 }
 
 impl Writer {
     const JOB: u64 = 1 << 32;
     const SESSION: u64 = 2 << 32;
+    const MOVE_PREFIX: &str = "mv-";
+
+    /// `None` unless `thread` runs `mv`. It never blocks.
+    pub(super) fn move_by(thread: u32) -> Option<Writer> {
+        let mut name = [0; 4];
+        let len = File::open(format!("/proc/{thread}/comm")).and_then(|mut it| it.read(&mut name)).ok()?;
+        let process = Pid::from_raw(thread.cast_signed()).filter(|_| name[..len] == *b"mv\n")?;
+        let number = pidfd_open(process, PidfdFlags::empty()).and_then(fstat).ok()?.st_ino;
+        Some(Writer::Move(number as u32))
+    }
 
     pub(super) fn of(thread: u32) -> io::Result<Writer> {
         lineage_of(thread).map(|(jobs, session)| Writer::among(&jobs, session))
@@ -85,7 +102,10 @@ impl Writer {
     }
 
     pub(super) fn parse(text: &str) -> Option<Writer> {
-        JobName::parse(text).map(Writer::Job).or_else(|| text.parse().ok().map(Writer::Session))
+        match text.strip_prefix(Writer::MOVE_PREFIX) {
+            Some(number) => number.parse().ok().map(Writer::Move),
+            None => JobName::parse(text).map(Writer::Job).or_else(|| text.parse().ok().map(Writer::Session)),
+        }
     }
 
     /// A process in one of its jobs counts too, and so does one that can't be looked at.
@@ -93,6 +113,7 @@ impl Writer {
         let has = lineage_of(process).map(|(jobs, session)| match self {
             Writer::Session(own) => own == session,
             Writer::Job(own) => jobs.iter().any(|job| job.name == own),
+            Writer::Move(_) => Writer::move_by(process) == Some(self),
         });
         has.unwrap_or_else(|_| fs::exists(format!("/proc/{process}")).unwrap_or(true))
     }
@@ -111,6 +132,7 @@ impl fmt::Display for Writer {
         match self {
             Writer::Job(name) => name.fmt(f),
             Writer::Session(id) => id.fmt(f),
+            Writer::Move(number) => write!(f, "{}{number}", Writer::MOVE_PREFIX),
         }
     }
 }
@@ -120,6 +142,7 @@ impl From<Writer> for WriterId {
         let number = match writer {
             Writer::Job(name) => Writer::JOB | u64::from(name.0),
             Writer::Session(id) => Writer::SESSION | u64::from(id),
+            Writer::Move(_) => unreachable!("a client core knows it by its session"),
         };
         WriterId(NonZeroU64::new(number).expect("it has its kind's bit"))
     }

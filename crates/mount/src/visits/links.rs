@@ -46,13 +46,18 @@ impl Link {
         Ok(names_in(&own)?.into_iter().filter_map(link).collect())
     }
 
-    /// Those of `writer` below the other roots. `root` itself `has_some`, or else may be missing.
-    pub(super) fn beside(root: &Path, writer: Writer, has_some: bool) -> io::Result<Vec<Link>> {
+    /// Those below the other roots, of the `writer` if there is one. `root` itself `has_some`, or else may be missing.
+    pub(super) fn beside(
+        root: &Path,
+        writer: impl FnOnce() -> Option<Writer>,
+        has_some: bool,
+    ) -> io::Result<Vec<Link>> {
         let (top, mut links) = (root.parent().expect("it has one"), Vec::new());
         // A directory with three links has one subdirectory. That spares most workers a listing.
         if has_some && fs::metadata(top).is_ok_and(|it| it.nlink() == 3) {
             return Ok(links);
         }
+        let Some(writer) = writer() else { return Ok(links) };
         for other in names_in(top)?.into_iter().map(|name| top.join(name)).filter(|it| it != root) {
             links.extend(
                 Link::all(&other, Some(writer))?.into_iter().map(|it| Link { is_foreign: true, ..it }),

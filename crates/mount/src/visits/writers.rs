@@ -152,14 +152,17 @@ impl Writers {
     }
 
     /// The other sides that may have unsaved changes by `writer`. One that is not known may be any. A job's may be on any of the machine's mounts.
-    pub(crate) fn elsewhere(&self, writer: Option<Writer>) -> io::Result<Vec<Link>> {
+    /// So may those of a session's `remover`, if that thread runs `mv`.
+    pub(crate) fn elsewhere(&self, writer: Option<Writer>, remover: Option<u32>) -> io::Result<Vec<Link>> {
         let Some(side) = self.side() else { return Ok(Vec::new()) };
         let mut links = Link::all(&side.root, writer)?;
         let has_some = links.iter().any(|it| it.dir == side.dir && it.path.ends_with(&side.name));
         links.retain(|it| it.dir != side.dir);
-        if let Some(job @ Writer::Job(_)) = writer {
-            links.extend(Link::beside(&side.root, job, has_some)?);
-        }
+        links.extend(match (writer, remover) {
+            (Some(Writer::Job(_)), _) => Link::beside(&side.root, || writer, has_some)?,
+            (_, Some(thread)) => Link::beside(&side.root, || Writer::move_by(thread), has_some)?,
+            _ => Vec::new(),
+        });
         Ok(links)
     }
 
