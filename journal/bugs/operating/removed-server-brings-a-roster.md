@@ -14,3 +14,6 @@
 At first it signed whatever the servers that were up had. A tester of that fix started a server that had missed a replacement first, and ran `status` with that machine's old file. The server then refused the newer, unsigned roster, and no shard served. Now every server in the roster must have answered.
 
 **What is left.** No key can be revoked. A node whose own disk or description still lists a removed server talks to it, until it hears of the removal.
+
+No list of revoked servers would mend that. A node that has heard nothing since the removal is in the state that it would have without one, and the holder of the key can send it just what that server would have. So it must trust both or neither, and a list is only one more way to hear.
+Certificates that expire would bound the time. But a cluster that is off for longer could then not start, and the authority's key would have to be on a machine that renews them.

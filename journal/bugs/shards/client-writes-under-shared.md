@@ -34,6 +34,7 @@ Upgrades from both releases were run on Garage, with a reader and a killed leade
 
 **What is left.** By reading, a server that stays frozen through a restore from before the upgrade could tell the others that all is signed. Readers of old shared files then wait until the guide's steps for a lost endorsement are taken.
 Nothing outside the store has ever held the old packs' hashes, so what is forged before the roll is written is signed too, if its list of hashes was forged with it. A full store puts that moment off.
+To count a pack that was missing or wrong at the signing as damaged was weighed again, and not built. Whoever could make it so could as well forge it with its list, and have that signed. And a pack that is put back from a backup would be unreadable until every server had been stopped.
 Whoever has the store's keys can still delete or spoil objects, add tickets and beacons, which are only names, and replace a private pack. Its certificate lets it overwrite those files anyway.
 
 **Tests.** `packs: forgery::`, `server: marks::marks_that_a_client_has_written_stop_no_shard`, `formats::no_mount_reads_a_forged_shared_pack…` and `formats::a_copy_of_the_store_from_before_the_upgrade…`.
