@@ -48,7 +48,10 @@ fn index() {
     let mut index = Index::new(Times { serving: now, real: now }, 2, 0, CONFIG, lists);
     println!("a standby's lists are entered in {:?}", cpu() - began);
     let reads = (0..PACKS).map(|it| SoundRead { pack: pack(it), stamp: PackStamp(0), age: Duration::ZERO });
-    index.handle(Times { serving: now, real: now }, Event::Inherited { leader: 2, reads: &Vec::from_iter(reads) });
+    index.handle(
+        Times { serving: now, real: now },
+        Event::Inherited { leader: 2, reads: &Vec::from_iter(reads) },
+    );
     let (began, mut longest, mut answers) = (cpu(), Duration::ZERO, 0);
     let new = |number: u64| (0..26).map(move |at| (1 << 32) + 26 * number + at);
     for number in 0..100_000 {
@@ -103,9 +106,9 @@ fn copy() {
                     let answers = Vec::from_iter(chunks[chunks.len() - hashes.len()..].iter().map(answer));
                     copy.on_found(now, number, &answers, &vec![200; answers.len()])
                 }
-                CopyOutput::Note(Note::Index { note: IndexNote::AskApproval { number, packs, .. }, .. }) => {
-                    copy.on_approval(now, number, &Approval { approved: packs, ..Approval::default() })
-                }
+                CopyOutput::Note(Note::Index {
+                    note: IndexNote::AskApproval { number, packs, .. }, ..
+                }) => copy.on_approval(now, number, &Approval { approved: packs, ..Approval::default() }),
                 _ => {}
             }
         }

@@ -112,6 +112,22 @@ impl Catalogue {
         self.chunks.get(hash).map(|(pack, _)| pack)
     }
 
+    /// It is quicker than [`pack_of`](Catalogue::pack_of) for each.
+    pub(crate) fn packs_of<'a>(&self, hashes: impl Iterator<Item = &'a ChunkHash>) -> Vec<Option<PackId>> {
+        self.chunks.get_all(hashes).into_iter().map(|place| Some(place?.0)).collect()
+    }
+
+    /// Brings what [`find`](Catalogue::find) needs for these into the processor's cache, all side by side.
+    pub(crate) fn preload(&self, hashes: &[ChunkHash]) {
+        let chunk = |(pack, at): (PackId, u32)| match &self.packs.get(&pack)?.stage {
+            Stage::Open(list) => list.chunks.get(at as usize),
+            _ => None,
+        };
+        let chunks =
+            Vec::from_iter(self.chunks.get_all(hashes.iter()).into_iter().flatten().filter_map(chunk));
+        std::hint::black_box(chunks.iter().map(|(chunk, _)| chunk.len).max());
+    }
+
     /// For the `question` with that number. If the chunk is shared, its place in its pack's list is added to `positions`.
     pub(crate) fn find(
         &mut self,

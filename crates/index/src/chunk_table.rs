@@ -33,6 +33,15 @@ impl ChunkTable {
         self.parts[part_of(hash.prefix())].get(&hash.prefix()).copied()
     }
 
+    /// Nearly each lookup waits for memory. In a loop that does nothing else, those waits overlap.
+    pub(crate) fn get_all<'a>(
+        &self,
+        hashes: impl Iterator<Item = &'a ChunkHash>,
+    ) -> Vec<Option<(PackId, u32)>> {
+        let keys = Vec::from_iter(hashes.map(|hash| (&self.parts[part_of(hash.prefix())], hash.prefix())));
+        keys.iter().map(|(part, prefix)| part.get(prefix).copied()).collect()
+    }
+
     /// An earlier place stays.
     pub(crate) fn add(&mut self, hash: &ChunkHash, place: (PackId, u32)) {
         self.parts[part_of(hash.prefix())].entry(hash.prefix()).or_insert_with(|| {

@@ -116,8 +116,8 @@ impl IndexCopy {
             return self.answer(conn, asker, vec![Whereabouts::Unread; hashes.len()]);
         }
         let number = self.next_number();
-        let slots = Vec::from_iter(hashes.iter().map(|hash| {
-            let Some((pack, offset)) = self.places.find(hash) else { return Slot::Asked };
+        let slots = Vec::from_iter(self.places.find_all(&hashes).into_iter().map(|place| {
+            let Some((pack, offset)) = place else { return Slot::Asked };
             self.approvals.add(now, (number, asker), pack);
             Slot::Remembered { pack, offset }
         }));

@@ -246,12 +246,12 @@ impl Index {
         let question =
             Question { number: self.roll_calls.next_number(), origin, asker, hashes: hashes.into() };
         let is_reading = self.is_reading(now);
-        let pack_of = |hash| {
-            self.catalogue
-                .pack_of(hash)
-                .or_else(|| (self.sightings.may_come(asker, hash) || is_reading).then_some(self.next_name))
-        };
-        let mut packs = Vec::from_iter(hashes.iter().filter_map(pack_of));
+        let known = self.catalogue.packs_of(hashes.iter());
+        let unknown = hashes.iter().zip(&known).filter(|it| it.1.is_none()).map(|it| it.0);
+        self.sightings.preload(unknown.clone());
+        let may_come = unknown.filter(|hash| self.sightings.may_come(asker, hash) || is_reading).count() > 0;
+        let mut packs =
+            Vec::from_iter(known.iter().flatten().copied().chain(may_come.then_some(self.next_name)));
         if let Origin::Copy { awaited, .. } = origin {
             packs.extend(awaited);
         }
@@ -315,6 +315,8 @@ impl Index {
 
     fn answer(&mut self, now: Instant, Question { number, origin, asker, hashes }: Question) {
         let (mut has_claimed, mut positions, is_reading) = (false, Vec::new(), self.is_reading(now));
+        self.catalogue.preload(&hashes);
+        self.sightings.preload(hashes.iter());
         let find = |hash| {
             self.catalogue.find(now, number, hash, &mut positions).unwrap_or_else(|| {
                 if is_reading {
@@ -385,7 +387,9 @@ impl Index {
     }
 
     fn offer(&mut self, pack: PackId, mut chunks: Vec<Chunk>) {
-        chunks.retain(|chunk| !self.catalogue.has(&chunk.hash));
+        let mut known = self.catalogue.packs_of(chunks.iter().map(|chunk| &chunk.hash)).into_iter();
+        chunks.retain(|_| known.next().flatten().is_none());
+        self.sightings.preload(chunks.iter().map(|chunk| &chunk.hash));
         if pack.is_resident() {
             return self.sightings.disclaim(pack, &chunks);
         }

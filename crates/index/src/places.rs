@@ -42,10 +42,15 @@ struct Pack {
 }
 
 impl Places {
-    /// The chunk's pack, and its offset.
-    pub(crate) fn find(&mut self, hash: &ChunkHash) -> Option<(PackId, u32)> {
+    /// The pack of each chunk, and its offset.
+    pub(crate) fn find_all(&mut self, hashes: &[ChunkHash]) -> Vec<Option<(PackId, u32)>> {
+        // Nearly each lookup waits for memory. In a loop that does nothing else, those waits overlap.
+        let in_newer = Vec::from_iter(hashes.iter().map(|hash| self.chunks[0].get(hash).copied()));
+        hashes.iter().zip(in_newer).map(|(hash, in_newer)| self.find(hash, in_newer)).collect()
+    }
+
+    fn find(&mut self, hash: &ChunkHash, in_newer: Option<Place>) -> Option<(PackId, u32)> {
         let [newer, older] = &mut self.chunks;
-        let in_newer = newer.get(hash).copied();
         let place = in_newer.or_else(|| older.get(hash).copied())?;
         let pack = self.packs.get_mut(&place.pack)?;
         if in_newer.is_none() {

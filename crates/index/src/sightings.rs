@@ -75,6 +75,14 @@ impl Sightings {
         stable_hash([hash.prefix(), self.salt].map(u64::to_le_bytes).as_flattened())
     }
 
+    /// Brings what is known of these into the processor's cache, all side by side.
+    pub(crate) fn preload<'a>(&self, hashes: impl Iterator<Item = &'a ChunkHash>) {
+        let keys = Vec::from_iter(hashes.map(|hash| self.key(hash)));
+        for generation in [&self.newer, &self.older] {
+            std::hint::black_box(keys.iter().filter(|key| generation.latest.contains_key(key)).count());
+        }
+    }
+
     /// Whether the chunk may be coming from any batch but `asker`. If it is on offer, it is wanted from now on.
     pub(crate) fn may_come(&mut self, asker: PackId, hash: &ChunkHash) -> bool {
         self.latest(hash).is_some_and(|it| it.pack.whole() != asker && (it.is_claim || self.want(it.pack)))
