@@ -55,6 +55,14 @@ impl<'a> InodeRef<'a> {
     }
 
     #[inline]
+    pub(crate) fn into_inode(self) -> Inode {
+        match self {
+            InodeRef::Whole(inode) => inode.clone(),
+            InodeRef::Row(inode) => inode,
+        }
+    }
+
+    #[inline]
     fn whole(&self) -> Option<&'a Inode> {
         if let InodeRef::Whole(inode) = *self { Some(inode) } else { None }
     }
@@ -120,6 +128,7 @@ pub(crate) enum Contents {
 }
 
 impl Contents {
+    #[inline]
     pub(crate) fn small(&self) -> Option<Extent> {
         let &Contents::Small { shard, session, batch, pack_offset, len } = self else { return None };
         Some(Extent { offset: 0, len, pack: PackId { shard, session, batch }, pack_offset })
@@ -127,6 +136,11 @@ impl Contents {
 }
 
 impl Dir {
+    #[inline]
+    pub(crate) fn memory_bytes(&self) -> u64 {
+        DIR_BYTES + with_slack(self.entries.memory_bytes())
+    }
+
     pub(crate) fn set_entry(&mut self, name: &[u8], target: Option<Target>) {
         match target {
             Some(target) => self.entries.insert(name, target),
@@ -137,6 +151,7 @@ impl Dir {
 
 impl Inode {
     /// An inode with nothing in it but `link`, if it is a symlink. `parent` matters only to a directory.
+    #[inline]
     pub fn new(attr: Attr, access: Access, parent: Ino, link: &Bytes) -> Inode {
         let contents = match attr.kind {
             Kind::Dir => Contents::Dir(Arc::new(Dir { parent, entries: Entries::default() })),
@@ -169,7 +184,7 @@ impl Inode {
         match &self.contents {
             Contents::None | Contents::Small { .. } => 0,
             Contents::Large(extents) => ALLOCATION_BYTES + EXTENT_BYTES * extents.count() as u64,
-            Contents::Dir(dir) => DIR_BYTES + with_slack(dir.entries.memory_bytes()),
+            Contents::Dir(dir) => dir.memory_bytes(),
             Contents::Symlink(link) => ALLOCATION_BYTES + link.len() as u64,
         }
     }
@@ -198,7 +213,7 @@ impl Inode {
         self.contents.small().into_iter().chain(self.large_extents())
     }
 
-    fn large_extents(&self) -> impl Iterator<Item = Extent> {
+    pub(crate) fn large_extents(&self) -> impl Iterator<Item = Extent> {
         let large = if let Contents::Large(extents) = &self.contents { Some(extents.iter()) } else { None };
         large.into_iter().flatten()
     }

@@ -111,10 +111,16 @@ impl Page {
 
     #[inline]
     pub(crate) fn take(&mut self, slot: usize) -> Option<Inode> {
+        let unpacked = self.get(slot)?.into_unpacked();
+        self.clear(slot).or(unpacked)
+    }
+
+    /// Empties a slot. Returns its inode if that was whole.
+    #[inline]
+    pub(crate) fn clear(&mut self, slot: usize) -> Option<Inode> {
         let Ok(index) = self.whole_index(slot) else {
-            let inode = (self.lens[slot] != 0).then(|| self.row_at(self.offset(slot)))?;
             self.set_row(slot, &[]);
-            return Some(inode);
+            return None;
         };
         self.is_whole &= !(1 << slot);
         let inode = self.wholes.remove(index);
@@ -142,7 +148,7 @@ impl Page {
         const MASKS: [[u8; SLOTS]; 2] = [[u8::MAX; SLOTS], [0; SLOTS]];
         let mask: &[u8; SLOTS] =
             MASKS.as_flattened()[SLOTS - slot..].first_chunk().expect("slots are under 64");
-        self.lens.iter().zip(mask).map(|(len, mask)| u32::from(len & mask)).sum::<u32>() as usize
+        self.lens.iter().zip(mask).map(|(len, mask)| u16::from(len & mask)).fold(0, u16::wrapping_add).into()
     }
 
     #[inline(always)]

@@ -3,11 +3,12 @@
 //! A client uses its numbers in order, so inodes that are made together, and that die together, lie side by side in a [`Page`].
 //! Nothing above this table knows in which form a page keeps an inode, so each rule of the tree is written once.
 
-use deputy_proto::Ino;
+use deputy_proto::{Attr, Ino};
 use triomphe::Arc;
 
+use crate::inode::Contents;
 use crate::page::{Page, SLOTS};
-use crate::{CowMap, Inode, InodeRef};
+use crate::{CowMap, Dir, Inode, InodeRef};
 
 #[derive(Clone, Default)]
 pub(crate) struct Table {
@@ -66,13 +67,25 @@ impl Table {
         Some(outcome)
     }
 
+    /// The same, and quicker, for a directory. `None` if no such is here.
+    #[inline]
+    pub(crate) fn edit_dir<T>(&mut self, ino: Ino, edit: impl FnOnce(&mut Attr, &mut Dir) -> T) -> Option<T> {
+        let (number, slot) = locate(ino);
+        let page = Arc::make_mut(self.pages.get_mut(number)?);
+        let Inode { attr, contents: Contents::Dir(dir), .. } = page.whole_mut(slot)? else { return None };
+        let dir = Arc::make_mut(dir);
+        let (before, outcome) = (dir.memory_bytes(), edit(attr, dir));
+        self.outer_bytes = self.outer_bytes + dir.memory_bytes() - before;
+        Some(outcome)
+    }
+
     /// Returns the inode that had this number, if any.
     #[inline]
     pub(crate) fn insert(&mut self, ino: Ino, inode: Inode) -> Option<Inode> {
         let (number, slot) = locate(ino);
         let page = Arc::make_mut(self.pages.get_or_default(number));
         let (before, outer_bytes) = (if page.is_empty() { 0 } else { page.own_bytes() }, inode.outer_bytes());
-        let old = page.take(slot);
+        let old = if page.contains(slot) { page.take(slot) } else { None };
         page.put(slot, inode);
         self.page_bytes = self.page_bytes + page.own_bytes() - before;
         self.outer_bytes = self.outer_bytes + outer_bytes - old.as_ref().map_or(0, Inode::outer_bytes);
@@ -81,16 +94,31 @@ impl Table {
 
     #[inline]
     pub(crate) fn remove(&mut self, ino: Ino) -> Option<Inode> {
+        self.remove_with(ino, Page::take)
+    }
+
+    /// The same, without unpacking a row.
+    #[inline]
+    pub(crate) fn discard(&mut self, ino: Ino) {
+        self.remove_with(ino, Page::clear);
+    }
+
+    #[inline]
+    fn remove_with(
+        &mut self,
+        ino: Ino,
+        take: impl FnOnce(&mut Page, usize) -> Option<Inode>,
+    ) -> Option<Inode> {
         let (number, slot) = locate(ino);
         let page = Arc::make_mut(self.pages.get_mut(number).filter(|page| page.contains(slot))?);
-        let (before, inode) = (page.own_bytes(), page.take(slot)?);
+        let (before, inode) = (page.own_bytes(), take(page, slot));
         self.page_bytes -= before;
-        self.outer_bytes -= inode.outer_bytes();
+        self.outer_bytes -= inode.as_ref().map_or(0, Inode::outer_bytes);
         match page.is_empty() {
             true => drop(self.pages.remove(number)),
             false => self.page_bytes += page.own_bytes(),
         }
-        Some(inode)
+        inode
     }
 
     pub(crate) fn iter(&self) -> impl Iterator<Item = (Ino, InodeRef<'_>)> {

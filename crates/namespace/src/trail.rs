@@ -33,9 +33,9 @@ impl Trail {
     #[inline]
     pub(crate) fn note(&mut self, more: impl Iterator<Item = Reference>) {
         if let Some(references) = &mut self.references {
-            references.extend(more.take(MAX_REFERENCES + 1 - references.len()));
+            more.take(MAX_REFERENCES + 1 - references.len()).for_each(|it| references.push(it));
+            self.references.take_if(|references| references.len() > MAX_REFERENCES);
         }
-        self.references.take_if(|references| references.len() > MAX_REFERENCES);
     }
 
     pub(crate) fn savepoint(&mut self) {

@@ -12,10 +12,11 @@ use std::sync::Arc;
 use bytes::Bytes;
 use deputy_proto::probe::{self, Bug};
 use deputy_proto::{
-    Amount, Attr, Change, Charge, Edit, Expiry, Ino, Kind, MAX_FILE_BYTES, MAX_LINK_BYTES, MAX_NAME_BYTES,
-    MAX_XATTR_BYTES, PackId, Place, Reference, Removal, SessionId, Settings, ShardId, Target, Timestamp,
-    Usage, Volume, Xattrs, stable_hash,
+    Amount, Attr, Change, Charge, Edit, Expiry, Extent, Ino, Kind, MAX_FILE_BYTES, MAX_LINK_BYTES,
+    MAX_NAME_BYTES, MAX_XATTR_BYTES, PackId, Place, Reference, Removal, SessionId, Settings, ShardId, Target,
+    Timestamp, Usage, Volume, Xattrs, stable_hash,
 };
+use rustc_hash::FxHashSet;
 
 pub use self::births::BirthPage;
 use self::quotas::Quotas;
@@ -31,6 +32,15 @@ const MAX_ANCESTORS: usize = 4096;
 
 /// Odd, so that multiplying by it loses nothing.
 const MIXER: u64 = 0x9e37_79b9_7f4a_7c15;
+/// Its powers, from the first.
+const WEIGHTS: [u64; 9] = {
+    let (mut weights, mut nth) = ([MIXER; 9], 1);
+    while nth < weights.len() {
+        weights[nth] = weights[nth - 1].wrapping_mul(MIXER);
+        nth += 1;
+    }
+    weights
+};
 
 /// Why a record does not fit the tree. A correct client never causes one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -75,6 +85,8 @@ pub struct Namespace {
     undo: UndoLog,
     usage_at_savepoint: Usage,
     trail: Trail,
+    /// The resident packs of which files have lost bytes. A rollback takes none out.
+    thinned_packs: FxHashSet<PackId>,
     /// A digest of what changes have left in the inodes that they touched, since it was last taken.
     effects: u64,
     effects_at_savepoint: u64,
@@ -97,6 +109,7 @@ impl Namespace {
             undo: UndoLog::default(),
             usage_at_savepoint: Usage::default(),
             trail: Trail::default(),
+            thinned_packs: FxHashSet::default(),
             effects: 0,
             effects_at_savepoint: 0,
         }
@@ -230,6 +243,11 @@ impl Namespace {
         self.trail = Trail::default();
     }
 
+    /// The resident packs of which a file may have lost bytes since the last call, in no fixed order.
+    pub fn take_thinned_packs(&mut self) -> impl Iterator<Item = PackId> + use<> {
+        std::mem::take(&mut self.thinned_packs).into_iter()
+    }
+
     fn restore(&mut self, step: Undo) -> Option<()> {
         match step {
             Undo::Inode(ino, Some(inode)) => drop(self.keeping_exits(ino, |it| it.inodes.insert(ino, inode))),
@@ -299,32 +317,39 @@ impl Namespace {
 
     /// Takes an inode out, with no check. Losing its last name does not do this: it may still be open.
     pub fn remove(&mut self, ino: Ino) {
-        self.remove_as(ino, None)
-    }
-
-    /// With `last_attr`, if those have yet to be stored.
-    #[inline]
-    fn remove_as(&mut self, ino: Ino, last_attr: Option<Attr>) {
         if let Some(old) = self.keeping_exits(ino, |it| it.inodes.remove(ino)) {
-            self.uncount(&old);
-            note_attr(&mut self.effects, ino, &last_attr.unwrap_or(old.attr), old.dir());
-            self.discharge(ino, &old.attr);
-            self.undo.push(|| Undo::Inode(ino, Some(old)));
-            self.put_xattrs(ino, Xattrs::default());
-            self.put_stamp(ino, None);
-            self.put_birth(ino, None);
+            note_effect(&mut self.effects, ino, &old);
+            self.on_removed(ino, old);
         }
     }
 
     #[inline]
+    fn on_removed(&mut self, ino: Ino, old: Inode) {
+        self.uncount(&old);
+        self.discharge(ino, &old.attr);
+        self.undo.push(|| Undo::Inode(ino, Some(old)));
+        if self.xattrs.get(ino.0).is_some() {
+            self.put_xattrs(ino, Xattrs::default());
+        }
+        self.put_stamp(ino, None);
+        self.put_birth(ino, None);
+    }
+
+    #[inline]
     fn count_inode(&mut self, inode: &Inode) {
-        self.trail.gain(inode.extents());
+        match inode.contents.small() {
+            Some(only) => self.trail.gain([only]),
+            None => self.trail.gain(inode.large_extents()),
+        }
         self.usage.inodes += 1;
         self.usage.bytes = self.usage.bytes.wrapping_add(file_bytes(&inode.attr));
     }
 
     fn uncount(&mut self, inode: &Inode) {
-        self.trail.lose(inode.extents());
+        match inode.contents.small() {
+            Some(only) => lose(&mut self.trail, &mut self.thinned_packs, || [only].into_iter()),
+            None => lose(&mut self.trail, &mut self.thinned_packs, || inode.large_extents()),
+        }
         self.usage.inodes -= 1;
         self.usage.bytes = self.usage.bytes.wrapping_sub(file_bytes(&inode.attr));
     }
@@ -481,7 +506,8 @@ impl Namespace {
         time: Timestamp,
     ) -> bool {
         let Removal { target, retained } = removed;
-        let Some(&Inode { attr, access, .. }) = self.get(target.ino).as_deref() else { return false };
+        let Some(old) = self.get(target.ino).map(InodeRef::into_inode) else { return false };
+        let Inode { mut attr, access, .. } = old;
         let is_private =
             access.writer == session && !access.is_known && attr.nlink == 1 && attr.kind == target.kind;
         let is_unlinked = is_private
@@ -489,11 +515,11 @@ impl Namespace {
             && target.kind != Kind::Dir
             && self.change_entry(place, Some(target), None, time).is_ok();
         if is_unlinked {
-            // Its row is not packed again only to be dropped.
-            let mut attr = attr;
+            // Its row is not packed or unpacked again only to be dropped. The general way notes both the unlinking and the removal.
             attr.unlinked(time);
-            note_attr(&mut self.effects, target.ino, &attr, None);
-            self.remove_as(target.ino, Some(attr));
+            (0..2).for_each(|_| note_attr(&mut self.effects, target.ino, &attr, None));
+            self.keeping_exits(target.ino, |it| it.inodes.discard(target.ino));
+            self.on_removed(target.ino, old);
         }
         is_unlinked
     }
@@ -507,17 +533,20 @@ impl Namespace {
         time: Timestamp,
     ) -> Result<(), InvalidChange> {
         let &Place { dir: ino, ref name } = place;
-        let change = |inode: &mut Inode| {
-            require(inode.attr.nlink > 0, InvalidChange::Removed(ino))?;
-            let dir = inode.dir_mut().ok_or(InvalidChange::WrongKind(ino))?;
+        let change = |attr: &mut Attr, dir: &mut Dir| {
+            require(attr.nlink > 0, InvalidChange::Removed(ino))?;
             require(dir.entries.exchange(name, was, now), InvalidChange::WrongEntry(ino))?;
-            self.undo.push(|| Undo::Entry(place.clone(), was, inode.attr));
-            was.inspect(|old| inode.attr.entry_removed(old.kind, time));
-            now.inspect(|new| inode.attr.entry_added(new.kind, time));
-            note_effect(&mut self.effects, ino, inode);
+            self.undo.push(|| Undo::Entry(place.clone(), was, *attr));
+            was.inspect(|old| attr.entry_removed(old.kind, time));
+            now.inspect(|new| attr.entry_added(new.kind, time));
+            note_attr(&mut self.effects, ino, attr, Some(dir));
             Ok(())
         };
-        self.inodes.edit(ino, change).ok_or(InvalidChange::Missing(ino))??;
+        self.inodes.edit_dir(ino, change).ok_or_else(|| match self.get(ino).map(|it| it.attr.nlink) {
+            None => InvalidChange::Missing(ino),
+            Some(0) => InvalidChange::Removed(ino),
+            Some(_) => InvalidChange::WrongKind(ino),
+        })??;
         self.on_entry_changed(ino, was, now);
         Ok(())
     }
@@ -540,7 +569,7 @@ impl Namespace {
                 let gained = edits.iter().filter_map(|edit| edit.extent(pack));
                 self.trail.gain(gained.filter(|_| !probe::planted(Bug::HideGainedExtents)));
                 inode.edit(edits, pack, |extents, range| {
-                    self.trail.lose(extents.within(range.clone()));
+                    lose(&mut self.trail, &mut self.thinned_packs, || extents.within(range.clone()));
                     self.undo
                         .push(|| Undo::Extents(ino, range.clone(), extents.overlapping(range).collect()));
                 });
@@ -713,6 +742,17 @@ impl Namespace {
     }
 }
 
+/// Every extent that a file loses passes through here.
+#[inline]
+fn lose<I: Iterator<Item = Extent>>(
+    trail: &mut Trail,
+    thinned: &mut FxHashSet<PackId>,
+    extents: impl Fn() -> I,
+) {
+    trail.lose(extents());
+    extents().filter(|it| it.pack.is_resident()).for_each(|it| _ = thinned.insert(it.pack));
+}
+
 #[inline]
 fn note_effect(digest: &mut u64, ino: Ino, inode: &Inode) {
     note_attr(digest, ino, &inode.attr, inode.dir())
@@ -727,8 +767,7 @@ fn note_attr(digest: &mut u64, ino: Ino, attr: &Attr, dir: Option<&Dir>) {
     let [atime, mtime, ctime] = [atime, mtime, ctime].map(|it| it.0.cast_unsigned());
     let words =
         [ino.0, mode, u64::from(uid) << 32 | u64::from(gid), size, atime, mtime, ctime, parent, entries];
-    let weighted =
-        words.into_iter().zip(0..).map(|(word, nth)| word.wrapping_mul(MIXER.wrapping_pow(nth + 1)));
+    let weighted = words.iter().zip(&WEIGHTS).map(|(word, weight)| word.wrapping_mul(*weight));
     *digest = weighted.fold(digest.rotate_left(23).wrapping_mul(MIXER), u64::wrapping_add);
 }
 

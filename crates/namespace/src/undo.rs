@@ -42,7 +42,7 @@ impl UndoLog {
         self.is_open = true;
     }
 
-    #[inline]
+    #[inline(always)]
     pub(crate) fn push(&mut self, step: impl FnOnce() -> Undo) {
         if self.is_open {
             self.steps.push(step());

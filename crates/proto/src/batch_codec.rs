@@ -65,7 +65,9 @@ pub fn decode_records(mut bytes: &[u8], format: Format) -> Result<Vec<Record>, D
     if count > MAX_RECORDS {
         return Err(DecodeError::TooManyRecords(count));
     }
-    let (mut records, mut last) = (Vec::with_capacity(count.min(bytes.len() / 2)), Last::default());
+    // With few sizes, the allocator hands out a block that is still in the processor's cache.
+    let capacity = count.min(bytes.len() / 2).next_power_of_two();
+    let (mut records, mut last) = (Vec::with_capacity(capacity), Last::default());
     for _ in 0..count {
         match bytes.split_first() {
             Some((&tag, rest)) if tag & IS_SHORT != 0 && format >= Format::V10 => {

@@ -10,7 +10,6 @@
 //! A leaf is seldom in the processor's cache, and with this layout it costs one memory stall.
 
 use std::hint::black_box;
-use std::iter::repeat_n;
 
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
@@ -133,6 +132,7 @@ impl Leaf {
     }
 
     /// The buffer, shared with nobody and with room for `spare` more bytes.
+    #[inline]
     fn edit(&mut self, spare: usize) -> &mut [u8] {
         let used = self.used_bytes();
         let is_half_empty = self.0.len() > 2 * (used + spare) + CACHE_LINE_BYTES;
@@ -159,10 +159,12 @@ impl Leaf {
         self.parts().0 + ENTRY_WEIGHT * self.len() > FULL_BYTES
     }
 
+    #[inline]
     pub(crate) fn first_name(&self) -> &[u8] {
         self.name(self.parts().1, 0)
     }
 
+    #[inline]
     pub(crate) fn first_head(&self) -> Head {
         self.head(self.parts().1, 0)
     }
@@ -216,6 +218,7 @@ impl Leaf {
     }
 
     /// The same, and quicker if it would go last, as each name of an archive does.
+    #[inline]
     pub(crate) fn search_from_end(&self, name: &[u8]) -> Result<usize, usize> {
         let slots = self.parts().1;
         if self.head(slots, slots.len() - 1) < Head::of(name) { Err(slots.len()) } else { self.search(name) }
@@ -262,7 +265,10 @@ impl Leaf {
 }
 
 fn allocate(bytes: usize) -> UniqueArc<[u8]> {
-    repeat_n(0, size_class(REFERENCE_BYTES + bytes) - REFERENCE_BYTES).collect()
+    // To copy them is several times as quick as to collect them.
+    static ZEROS: [u8; 2 * MAX_BYTES] = [0; 2 * MAX_BYTES];
+    let zeros = &ZEROS[..size_class(REFERENCE_BYTES + bytes) - REFERENCE_BYTES];
+    Arc::try_unique(Arc::from(zeros)).expect("it is new")
 }
 
 fn set_header(buffer: &mut [u8], count: usize, size: usize) {
