@@ -116,6 +116,8 @@ pub enum Bug {
     TrustStandbysList,
     /// The extents that a batch adds to an existing file are left out of what the collector is told.
     HideGainedExtents,
+    /// A sweep passes over a pack that it has once found intact, whatever files have lost since. Replicas then differ.
+    OverlookThinnedPacks,
     /// Saved: a shard applies a batch that points into a retired pack.
     PointIntoRetiredPack,
     /// Saved: a shared pack is collected once the index's shard has retired it, whether or not the others have.
@@ -282,6 +284,7 @@ impl Bug {
         Bug::TrustCopyOfIndex,
         Bug::TrustStandbysList,
         Bug::HideGainedExtents,
+        Bug::OverlookThinnedPacks,
         Bug::PointIntoRetiredPack,
         Bug::CollectBeforeAllRetire,
         Bug::CollectWithoutAddedShards,

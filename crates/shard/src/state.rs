@@ -34,6 +34,7 @@ mod snapshot;
 mod split;
 mod stream;
 mod survey;
+mod swept;
 mod two_phase;
 mod txns;
 mod verdicts;

@@ -257,6 +257,11 @@ fn a_collector_that_misses_an_extent_is_caught() {
     assert_caught(Bug::HideGainedExtents, Promise::Saved);
 }
 
+#[test]
+fn a_sweep_that_overlooks_dead_parts_is_caught() {
+    assert_caught(Bug::OverlookThinnedPacks, Promise::Tidy);
+}
+
 /// A seed whose variations need `defence` far more often than seeds do, whatever changes the luck of each. It only shortens the search.
 fn likely_seed(defence: Defence) -> Option<u64> {
     use Defence::*;

@@ -11,6 +11,7 @@ use deputy_proto::{Extent, Ino, PackId, PackRange, Residence, Seq, probe};
 use serde::{Deserialize, Serialize};
 
 use super::residents::{Users, add_stand_ins};
+use super::swept::{Need, Swept, least};
 
 /// About the memory that each takes.
 const PACK_BYTES: usize = 160;
@@ -20,7 +21,7 @@ const PART_BYTES: usize = 160;
 #[derive(Clone, Default)]
 pub(crate) struct Bundles {
     pub(super) head: Head,
-    packs: BTreeMap<PackId, Arc<BundledPack>>,
+    packs: BTreeMap<PackId, Swept<BundledPack>>,
     memory_bytes: usize,
 }
 
@@ -108,25 +109,25 @@ impl Bundles {
 
     /// `None` unless its pack is in a bundle.
     pub(super) fn read(&self, range: PackRange) -> Option<Residence> {
-        Some(self.packs.get(&range.pack)?.locate(range).map_or(Residence::Dropped, Residence::Bundled))
+        Some(self.packs.get(&range.pack)?.get().locate(range).map_or(Residence::Dropped, Residence::Bundled))
     }
 
     pub(super) fn iter(&self) -> impl Iterator<Item = (PackId, &Arc<BundledPack>)> {
-        self.packs.iter().map(|(&id, pack)| (id, pack))
+        self.packs.iter().map(|(&id, pack)| (id, pack.get()))
     }
 
     pub(super) fn insert(&mut self, id: PackId, pack: Arc<BundledPack>) {
-        self.memory_bytes -= self.packs.remove(&id).map_or(0, |it| it.memory_bytes());
+        self.memory_bytes -= self.packs.remove(&id).map_or(0, |it| it.get().memory_bytes());
         if !pack.parts.is_empty() {
             self.memory_bytes += pack.memory_bytes();
-            self.packs.insert(id, pack);
+            self.packs.insert(id, Swept::new(pack));
         }
     }
 
     /// The bytes of `batch` that were meant for some files have gone to others.
     pub(super) fn add_stand_ins(&mut self, batch: PackId, stand_ins: &BTreeMap<Ino, Ino>) {
         for (_, pack) in self.packs.iter_mut().filter(|(id, _)| id.session == batch.session) {
-            for part in Arc::make_mut(pack).parts.iter_mut().filter(|part| part.batch == batch.batch) {
+            for part in pack.edit().parts.iter_mut().filter(|part| part.batch == batch.batch) {
                 add_stand_ins(&mut part.users, stand_ins);
             }
         }
@@ -135,6 +136,11 @@ impl Bundles {
     /// Whether each part has been found live in this `version` of the tree.
     pub(super) fn is_swept(&self, version: (u64, u64)) -> bool {
         self.packs.is_empty() || (self.head.version, self.head.unswept) == (version, 0)
+    }
+
+    /// A file has lost bytes of `pack`.
+    pub(super) fn on_thinned(&mut self, pack: PackId) {
+        self.packs.get_mut(&pack).into_iter().for_each(Swept::doubt);
     }
 
     /// Some may have died while their bundle was written.
@@ -147,24 +153,34 @@ impl Bundles {
         &mut self,
         version: (u64, u64),
         count: usize,
-        is_live: impl Fn(PackId, &Users) -> bool,
+        need: impl Fn(PackId, &Users) -> Need,
     ) -> Vec<Extent> {
         if !self.packs.is_empty() && std::mem::replace(&mut self.head.version, version) != version {
             self.sweep_again();
         }
         let (mut seen, mut dropped) = (0, Vec::new());
+        let after = |swept: Option<PackId>| (swept.map_or(Unbounded, Excluded), Unbounded);
+        let mut later = self.packs.range_mut(after(self.head.swept));
         while seen < count && self.head.unswept > 0 {
-            let mut later = self.packs.range((self.head.swept.map_or(Unbounded, Excluded), Unbounded));
-            let Some((&id, pack)) = later.next().or_else(|| self.packs.first_key_value()) else { break };
+            let mut next = later.next();
+            if next.is_none() {
+                later = self.packs.range_mut(after(None));
+                next = later.next();
+            }
+            let Some((&id, pack)) = next else { break };
             (self.head.swept, self.head.unswept) = (Some(id), self.head.unswept - 1);
-            seen += 1 + pack.parts.len();
-            let is_live = |part: &BundledPart| is_live(PackId { batch: part.batch, ..id }, &part.users);
-            if !pack.parts.iter().all(is_live) {
+            let need = |part: &BundledPart| need(PackId { batch: part.batch, ..id }, &part.users);
+            let (parts, least_need) =
+                pack.examine(|it| (it.parts.len(), least(it.parts.iter().map(need)).unwrap_or(Need::Used)));
+            seen += 1 + parts;
+            if least_need == Need::Dead {
+                let (pack, is_live) = (pack.get(), |part: &BundledPart| need(part) != Need::Dead);
                 probe::reached("dropped bundled bytes that no file has");
                 let (live, dead) = pack.parts.iter().cloned().partition(is_live);
                 let [live, dead] = [live, dead].map(|parts| BundledPack { bundle: pack.bundle, parts });
                 dropped.extend(dead.extents());
                 self.insert(id, Arc::new(live));
+                later = self.packs.range_mut(after(Some(id)));
             }
         }
         dropped

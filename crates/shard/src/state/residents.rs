@@ -21,6 +21,8 @@ use deputy_proto::{
 };
 use serde::{Deserialize, Serialize};
 
+use super::swept::{Need, Swept, least};
+
 /// About the memory that each takes, beyond its bytes.
 const PACK_BYTES: usize = 256;
 const PART_BYTES: usize = 160;
@@ -29,7 +31,7 @@ const PART_BYTES: usize = 160;
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Residents {
     #[serde(skip)]
-    packs: BTreeMap<PackId, Arc<Pack>>,
+    packs: BTreeMap<PackId, Swept<Pack>>,
     #[serde(skip)]
     by_closing: BTreeSet<(Instant, PackId)>,
     #[serde(skip)]
@@ -146,7 +148,7 @@ impl Residents {
     /// The bytes of `batch` that were meant for some files have gone to others.
     pub(super) fn add_stand_ins(&mut self, batch: PackId, stand_ins: &BTreeMap<Ino, Ino>) {
         for (_, pack) in self.packs.iter_mut().filter(|(id, _)| id.session == batch.session) {
-            for part in Arc::make_mut(pack).parts.iter_mut().filter(|part| part.batch == batch.batch) {
+            for part in pack.edit().parts.iter_mut().filter(|part| part.batch == batch.batch) {
                 add_stand_ins(&mut part.users, stand_ins);
             }
         }
@@ -154,18 +156,18 @@ impl Residents {
 
     /// Each with the time at which it closes and the memory that it takes, the earliest first.
     pub(crate) fn by_closing(&self) -> impl Iterator<Item = (PackId, Instant, usize)> {
-        self.by_closing.iter().map(|&(at, id)| (id, at, self.packs[&id].memory_bytes()))
+        self.by_closing.iter().map(|&(at, id)| (id, at, self.packs[&id].get().memory_bytes()))
     }
 
     pub(crate) fn read(&self, PackRange { pack, offset, len }: PackRange) -> Residence {
-        let Some(pack) = self.packs.get(&pack) else { return Residence::Shelved };
+        let Some(pack) = self.pack(pack) else { return Residence::Shelved };
         pack.read(offset, len).map_or(Residence::Dropped, Residence::Here)
     }
 
     /// The same, for a reader that may go on to other files: from the start of the first part, and as far beyond the end as
     /// one batch may bring. Returns the range that was read.
     pub(crate) fn read_around(&self, range: PackRange) -> (PackRange, Residence) {
-        let parts = self.packs.get(&range.pack).map_or(&[][..], |pack| &pack.parts);
+        let parts = self.pack(range.pack).map_or(&[][..], |pack| &pack.parts);
         let parts = &parts[parts.partition_point(|it| it.end() <= range.offset)..];
         let limit = range.offset.saturating_add(range.len).saturating_add(MAX_RESIDENT_BYTES);
         let run = parts.chunk_by(|part, next| part.end() == next.offset).next().unwrap_or_default();
@@ -180,13 +182,13 @@ impl Residents {
 
     /// The live parts of a closed pack, and their filler.
     pub(super) fn contents(&self, pack: PackId, is_live: impl Fn(&Part) -> bool) -> Vec<Resident> {
-        let parts = self.packs[&pack].needed_parts(false, is_live);
+        let parts = self.packs[&pack].get().needed_parts(false, is_live);
         parts.into_iter().map(|Part { offset, bytes, .. }| Resident { pack, offset, bytes }).collect()
     }
 
     /// Those that are not filler, in order.
     pub(super) fn parts(&self, pack: PackId) -> impl Iterator<Item = &Part> {
-        self.packs.get(&pack).into_iter().flat_map(|pack| &pack.parts).filter(|part| !part.is_filler)
+        self.pack(pack).into_iter().flat_map(|pack| &pack.parts).filter(|part| !part.is_filler)
     }
 
     pub(super) fn begin(&mut self, now: Instant, pack: PackId, open_for: Duration) {
@@ -195,11 +197,10 @@ impl Residents {
 
     /// Returns false unless the pack is open, and ends where `part` begins.
     pub(super) fn append(&mut self, now: Instant, id: PackId, part: Part) -> bool {
-        let Some(pack) = self.packs.get_mut(&id).filter(|it| now < it.closes_at && it.len == part.offset)
-        else {
+        let fits = |pack: &Pack| now < pack.closes_at && pack.len == part.offset;
+        let Some(pack) = self.packs.get_mut(&id).filter(|it| fits(it.get())).map(Swept::edit) else {
             return false;
         };
-        let pack = Arc::make_mut(pack);
         pack.len = part.end();
         self.memory_bytes += part.memory_bytes();
         pack.parts.push(part);
@@ -214,34 +215,52 @@ impl Residents {
         self.remove(id);
         self.memory_bytes += pack.memory_bytes();
         self.by_closing.insert((pack.closes_at, id));
-        self.packs.insert(id, pack);
+        self.packs.insert(id, Swept::new(pack));
     }
 
     pub(super) fn remove(&mut self, id: PackId) {
         if let Some(pack) = self.packs.remove(&id) {
-            self.memory_bytes -= pack.memory_bytes();
-            self.by_closing.remove(&(pack.closes_at, id));
+            self.memory_bytes -= pack.get().memory_bytes();
+            self.by_closing.remove(&(pack.get().closes_at, id));
         }
     }
 
     pub(super) fn iter(&self) -> impl Iterator<Item = (PackId, &Arc<Pack>)> {
-        self.packs.iter().map(|(&id, pack)| (id, pack))
+        self.packs.iter().map(|(&id, pack)| (id, pack.get()))
+    }
+
+    fn pack(&self, id: PackId) -> Option<&Pack> {
+        self.packs.get(&id).map(|pack| &**pack.get())
+    }
+
+    /// A file has lost bytes of `pack`.
+    pub(super) fn on_thinned(&mut self, pack: PackId) {
+        self.packs.get_mut(&pack).into_iter().for_each(Swept::doubt);
     }
 
     /// Goes on from the last call, and drops the dead among about `count` more parts.
-    pub(super) fn sweep(&mut self, now: Instant, count: usize, is_live: impl Fn(PackId, &Part) -> bool) {
-        let mut later = self.packs.range((self.swept.map_or(Unbounded, Excluded), Unbounded));
+    pub(super) fn sweep(&mut self, now: Instant, count: usize, need: impl Fn(PackId, &Part) -> Need) {
+        let mut later = self.packs.range_mut((self.swept.map_or(Unbounded, Excluded), Unbounded));
         let (mut seen, mut shrunk, mut dead) = (0, Vec::new(), Vec::new());
         while seen < count {
             let next = later.next();
-            self.swept = next.map(|(&id, _)| id);
+            self.swept = next.as_ref().map(|&(&id, _)| id);
             let Some((&id, pack)) = next else { break };
-            seen += 1 + pack.parts.len();
+            let (count, least_need) = pack.examine(|pack| {
+                let needs = pack.parts.iter().filter(|part| !part.is_filler).map(|part| need(id, part));
+                // One with only filler stays no longer than it is open.
+                (pack.parts.len(), least(needs).unwrap_or(Need::Awaited))
+            });
+            seen += 1 + count;
+            if least_need == Need::Used {
+                continue;
+            }
+            let pack = pack.get();
             let is_open = now < pack.closes_at;
             let mut parts = &pack.parts;
-            if !parts.iter().all(|part| part.is_filler || is_live(id, part)) {
+            if least_need == Need::Dead {
                 probe::reached("dropped resident bytes that no file has");
-                let needed = pack.needed_parts(is_open, |it| is_live(id, it));
+                let needed = pack.needed_parts(is_open, |it| need(id, it) != Need::Dead);
                 parts = &shrunk.push_mut((id, Pack { parts: needed, ..**pack })).1.parts;
             }
             if !is_open && parts.iter().all(|part| part.is_filler) {
@@ -278,8 +297,10 @@ mod tests {
                 live.insert(batch, written.len()..written.len() + len);
                 written.extend(resident.bytes);
                 live.retain(|_, _| rng.u8(..6) > 0);
+                residents.on_thinned(PACK);
+                let need = |part: &Part| if live.contains_key(&part.batch) { Need::Used } else { Need::Dead };
                 let (before, count) = (residents.memory_bytes(), rng.usize(..2) * 1000);
-                residents.sweep(now, count, |_, part| live.contains_key(&part.batch));
+                residents.sweep(now, count, |_, part| need(part));
                 assert!(residents.memory_bytes() <= before);
             }
 
@@ -295,9 +316,10 @@ mod tests {
             }
             assert!(shelved == expected, "seed {seed}");
 
-            (0..2).for_each(|_| residents.sweep(now, 1000, |_, _| false));
+            residents.on_thinned(PACK);
+            (0..2).for_each(|_| residents.sweep(now, 1000, |_, _| Need::Dead));
             assert!(residents.memory_bytes() < PACK_BYTES + PART_BYTES + 4096);
-            (0..2).for_each(|_| residents.sweep(now + Duration::from_secs(1), 1000, |_, _| false));
+            (0..2).for_each(|_| residents.sweep(now + Duration::from_secs(1), 1000, |_, _| Need::Dead));
             assert_eq!(residents.memory_bytes(), 0);
         }
     }
