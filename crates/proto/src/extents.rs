@@ -1,6 +1,6 @@
 //! Where a file's bytes are.
 
-use std::ops::Range;
+use std::ops::{Deref, Range};
 
 use serde::ser::SerializeSeq;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
@@ -72,15 +72,61 @@ pub struct Extents {
 }
 
 #[derive(Clone, Debug)]
-struct Leaf {
-    extents: Arc<Vec<Extent>>,
-    /// No whole block between two of them is empty, so a search for a hole can pass over it.
-    is_solid: bool,
+enum Leaf {
+    /// Most files have no more, and this takes no allocation.
+    One(Extent),
+    Many {
+        extents: Arc<Vec<Extent>>,
+        /// No whole block between two of them is empty, so a search for a hole can pass over it.
+        is_solid: bool,
+    },
 }
 
 impl Leaf {
     fn new(extents: Vec<Extent>) -> Leaf {
-        Leaf { is_solid: extents.is_sorted_by(adjoin), extents: Arc::new(extents) }
+        match extents[..] {
+            [only] => Leaf::One(only),
+            _ => Leaf::Many { is_solid: extents.is_sorted_by(adjoin), extents: Arc::new(extents) },
+        }
+    }
+
+    fn push(&mut self, next: Extent) {
+        match self {
+            Leaf::One(first) => *self = Leaf::new(vec![*first, next]),
+            Leaf::Many { extents, is_solid } => {
+                *is_solid &= extents.last().is_none_or(|last| adjoin(last, &next));
+                Arc::make_mut(extents).push(next);
+            }
+        }
+    }
+
+    /// The leaf must then be replaced or removed.
+    fn take(&mut self) -> Vec<Extent> {
+        match self {
+            Leaf::One(only) => vec![*only],
+            Leaf::Many { extents, .. } => std::mem::take(Arc::make_mut(extents)),
+        }
+    }
+
+    /// Whether it is plain, without a walk, that both have the same extents.
+    fn is_clone_of(&self, other: &Leaf) -> bool {
+        match (self, other) {
+            (Leaf::One(own), Leaf::One(theirs)) => own == theirs,
+            (Leaf::Many { extents: own, .. }, Leaf::Many { extents, .. }) => Arc::ptr_eq(own, extents),
+            _ => false,
+        }
+    }
+}
+
+impl Deref for Leaf {
+    type Target = [Extent];
+
+    #[inline]
+    fn deref(&self) -> &[Extent] {
+        match self {
+            Leaf::One(only) => std::slice::from_ref(only),
+            Leaf::Many { extents, .. } => extents,
+        }
     }
 }
 
@@ -94,7 +140,7 @@ impl Extents {
     pub(crate) const EXTENT_BYTES: usize = 32;
 
     pub fn iter(&self) -> impl Iterator<Item = Extent> {
-        self.leaves.iter().flat_map(|leaf| leaf.extents.iter()).copied()
+        self.leaves.iter().flat_map(|leaf| leaf.iter()).copied()
     }
 
     pub fn count(&self) -> usize {
@@ -117,28 +163,29 @@ impl Extents {
     /// The same extents, whole.
     pub fn overlapping(&self, range: Range<u64>) -> impl Iterator<Item = Extent> {
         let leaves = self.leaves[self.leaves_touching(&range)].iter();
-        leaves.flat_map(move |leaf| &leaf.extents[touching(&leaf.extents, &range)]).copied()
+        leaves.flat_map(move |leaf| &leaf[touching(leaf, &range)]).copied()
     }
 
     /// Those that begin at `start` or later, without the leaves whose memory `other` shares.
     pub(crate) fn unshared_from(&self, other: &Extents, start: u64) -> impl Iterator<Item = Extent> {
         let leaves = &self.leaves[self.leaves_touching(&(start..start)).start..];
-        let first = leaves.first().map_or(0, |leaf| leaf.extents[0].offset);
+        let first = leaves.first().map_or(0, |leaf| leaf[0].offset);
         let mut theirs = other.leaves[other.leaves_touching(&(first..first)).start..].iter().peekable();
         let is_unshared = move |own: &&Leaf| {
-            while theirs.next_if(|it| it.extents[0].offset < own.extents[0].offset).is_some() {}
-            theirs.peek().is_none_or(|it| !Arc::ptr_eq(&it.extents, &own.extents))
+            while theirs.next_if(|it| it[0].offset < own[0].offset).is_some() {}
+            theirs.peek().is_none_or(|it| !it.is_clone_of(own))
         };
-        let unshared = leaves.iter().filter(is_unshared).flat_map(|leaf| leaf.extents.iter()).copied();
+        let unshared = leaves.iter().filter(is_unshared).flat_map(|leaf| leaf.iter()).copied();
         unshared.skip_while(move |extent| extent.offset < start)
     }
 
     /// From the first extent that ends after `offset`, as far as one leaf goes without a hole.
     pub fn run_after(&self, offset: u64) -> Option<Range<u64>> {
-        let index = self.leaves.partition_point(|leaf| leaf.extents[leaf.extents.len() - 1].end() <= offset);
-        let Leaf { extents, is_solid } = self.leaves.get(index)?;
-        let rest = &extents[extents.partition_point(|extent| extent.end() <= offset)..];
-        let run = if *is_solid { rest } else { rest.chunk_by(adjoin).next()? };
+        let index = self.leaves.partition_point(|leaf| leaf[leaf.len() - 1].end() <= offset);
+        let leaf = self.leaves.get(index)?;
+        let rest = &leaf[leaf.partition_point(|extent| extent.end() <= offset)..];
+        let is_solid = matches!(leaf, Leaf::Many { is_solid: true, .. });
+        let run = if is_solid { rest } else { rest.chunk_by(adjoin).next()? };
         Some(run.first()?.offset..run.last()?.end())
     }
 
@@ -149,19 +196,22 @@ impl Extents {
 
     /// The same, but it stays an extent of its own.
     pub(crate) fn insert(&mut self, extent: Extent) {
-        let last = self.leaves.last_mut().map(|leaf| (leaf.extents[leaf.extents.len() - 1], leaf));
+        let last = self.leaves.last_mut().map(|leaf| (leaf[leaf.len() - 1], leaf));
         match last {
             _ if extent.len == 0 => {}
+            Some((last, Leaf::One(only))) if (last.offset, last.len) == (extent.offset, extent.len) => {
+                *only = extent;
+                return;
+            }
             Some((last, _)) if extent.offset < last.end() => {
                 self.replace(extent.offset..extent.end(), Some(extent))
             }
-            Some((last, leaf)) if leaf.extents.len() < LEAF_EXTENTS => {
-                leaf.is_solid &= adjoin(&last, &extent);
-                Arc::make_mut(&mut leaf.extents).push(extent);
+            Some((_, leaf)) if leaf.len() < LEAF_EXTENTS => {
+                leaf.push(extent);
                 self.count += 1;
             }
             _ => {
-                self.leaves.push(Leaf::new(vec![extent]));
+                self.leaves.push(Leaf::One(extent));
                 self.count += 1;
             }
         }
@@ -189,15 +239,14 @@ impl Extents {
         }
         self.bytes -= self.within(range.clone()).map(|old| u64::from(old.len)).sum::<u64>();
         let Range { start: index, end } = self.leaves_touching(&range);
-        self.count -= self.leaves[index..end].iter().map(|leaf| leaf.extents.len()).sum::<usize>();
+        self.count -= self.leaves[index..end].iter().map(|leaf| leaf.len()).sum::<usize>();
+        let mut leaf = self.leaves[index].take();
         if end > index + 1 {
             // Those in between are covered whole.
             let last = self.leaves.drain(index + 1..end).next_back();
-            Arc::make_mut(&mut self.leaves[index].extents)
-                .extend(last.iter().flat_map(|leaf| leaf.extents.iter()));
+            leaf.extend(last.iter().flat_map(|leaf| leaf.iter()));
         }
 
-        let mut leaf = std::mem::take(Arc::make_mut(&mut self.leaves[index].extents));
         let touched = touching(&leaf, &range);
         let old = &leaf[touched.clone()];
         let head = old.first().and_then(|first| first.clipped(&(0..range.start)));
@@ -220,8 +269,8 @@ impl Extents {
     /// The leaf in which `range` begins or would go, and any later ones that it reaches.
     fn leaves_touching(&self, range: &Range<u64>) -> Range<usize> {
         let Some(later) = self.leaves.get(1..) else { return 0..0 };
-        let first = later.partition_point(|leaf| leaf.extents[0].offset <= range.start);
-        first..first + 1 + later[first..].partition_point(|leaf| leaf.extents[0].offset < range.end)
+        let first = later.partition_point(|leaf| leaf[0].offset <= range.start);
+        first..first + 1 + later[first..].partition_point(|leaf| leaf[0].offset < range.end)
     }
 }
 

@@ -1,11 +1,11 @@
 //! A cached file's contents: extents for the bytes that are in packs, and the dirty bytes that are in none yet.
 
-use std::collections::BTreeMap;
 use std::ops::Range;
 
 use bytes::Bytes;
 use deputy_proto::{Edit, Edits, Extent, Extents, HOLE_BYTES, PackId};
 
+use super::runs::Runs;
 use crate::api::{PackBytes, Piece};
 
 #[derive(Default)]
@@ -20,10 +20,7 @@ pub(super) struct Contents {
 struct Dirty {
     /// Holes that the shard has yet to make. It makes them before it adds the bytes.
     cleared: Vec<Range<u64>>,
-    /// Disjoint, by offset.
-    bytes: BTreeMap<u64, Bytes>,
-    /// The sum of their lengths.
-    len: usize,
+    bytes: Runs,
     /// Those of the file's extents that it has from other files, and that the shard has yet to hear of.
     borrowed: Extents,
 }
@@ -42,7 +39,7 @@ impl Contents {
     }
 
     pub(super) fn dirty_bytes(&self) -> usize {
-        self.dirty.as_ref().map_or(0, |dirty| dirty.len)
+        self.dirty.as_ref().map_or(0, |dirty| dirty.bytes.len())
     }
 
     /// All but the holes.
@@ -70,10 +67,7 @@ impl Contents {
         let block_start = |offset| offset - offset % HOLE_BYTES;
         let from = block_start(offset);
         let packed = self.extents.run_after(from);
-        let dirty = self.dirty.iter().flat_map(|dirty| {
-            let runs = dirty.bytes.range(..from).next_back().into_iter().chain(dirty.bytes.range(from..));
-            runs.map(|(&at, bytes)| at..at + bytes.len() as u64).find(|run| run.end > from)
-        });
+        let dirty = self.dirty.iter().flat_map(|dirty| dirty.bytes.next_after(from));
         let first = dirty.chain(packed).min_by_key(|run| run.start)?;
         Some(block_start(first.start)..first.end.next_multiple_of(HOLE_BYTES))
     }
@@ -82,16 +76,16 @@ impl Contents {
         let range = offset..offset + data.len() as u64;
         self.extents.clear(range.clone());
         let dirty = self.dirty.get_or_insert_default();
-        dirty.cut(&range);
-        dirty.len += data.len();
-        dirty.bytes.insert(offset, data);
+        dirty.borrowed.clear(range);
+        dirty.bytes.write(offset, data);
     }
 
     pub(super) fn clear(&mut self, range: Range<u64>) {
         if !range.is_empty() {
             self.extents.clear(range.clone());
             let dirty = self.dirty.get_or_insert_default();
-            dirty.cut(&range);
+            dirty.borrowed.clear(range.clone());
+            dirty.bytes.cut(&range);
             dirty.cleared.push(range);
         }
     }
@@ -114,7 +108,7 @@ impl Contents {
 
     /// The offset of the first dirty byte in `range`.
     pub(super) fn first_dirty(&self, range: &Range<u64>) -> Option<u64> {
-        self.dirty.as_ref()?.touching(range).last().map(|(offset, _)| offset.max(range.start))
+        self.dirty.as_ref()?.bytes.touching(range).last().map(|(offset, _)| offset.max(range.start))
     }
 
     /// Pieces that cover `range` exactly.
@@ -125,7 +119,7 @@ impl Contents {
                 (at.offset..at.end(), Piece::Packed { pack: at.pack, offset: at.pack_offset, len: at.len })
             })
             .collect();
-        for (offset, bytes) in self.dirty.iter().flat_map(|dirty| dirty.touching(&range)) {
+        for (offset, bytes) in self.dirty.iter().flat_map(|dirty| dirty.bytes.touching(&range)) {
             let (start, end) = (offset.max(range.start), (offset + bytes.len() as u64).min(range.end));
             found.push((
                 start..end,
@@ -147,48 +141,23 @@ impl Contents {
 
     /// Moves the dirty bytes into `pack`, and returns the edits that tell the shard of it.
     pub(super) fn write_out(&mut self, id: PackId, pack: &mut PackBytes) -> Edits {
-        let Some(dirty) = self.dirty.take() else { return Edits::new() };
+        let Some(mut dirty) = self.dirty.take() else { return Edits::new() };
         let mut edits: Edits =
             dirty.cleared.iter().map(|range| Edit::Clear { start: range.start, end: range.end }).collect();
         edits.extend(dirty.borrowed.iter().map(Edit::Borrow));
-        for (at, bytes) in dirty.bytes {
+        dirty.bytes.drain(|at, bytes| {
             let (added, pack_offset) = (bytes.len() as u32, pack.append(bytes));
             match edits.last_mut() {
                 Some(Edit::Put { offset, len, .. }) if *offset + u64::from(*len) == at => *len += added,
                 _ => edits.push(Edit::Put { offset: at, len: added, pack_offset }),
             }
-        }
+        });
         for edit in &edits {
             if let Edit::Put { offset, len, pack_offset } = *edit {
                 self.extents.put(Extent { offset, len, pack: id, pack_offset });
             }
         }
         edits
-    }
-}
-
-impl Dirty {
-    /// The runs of bytes that overlap `range`, last first.
-    fn touching(&self, range: &Range<u64>) -> impl Iterator<Item = (u64, &Bytes)> {
-        let before_end = self.bytes.range(..range.end).rev().map(|(&offset, bytes)| (offset, bytes));
-        before_end
-            .take_while(|(offset, bytes)| !range.is_empty() && offset + bytes.len() as u64 > range.start)
-    }
-
-    fn cut(&mut self, range: &Range<u64>) {
-        self.borrowed.clear(range.clone());
-        let touched: Vec<(u64, Bytes)> =
-            self.touching(range).map(|(at, bytes)| (at, bytes.clone())).collect();
-        for (offset, bytes) in touched {
-            self.bytes.remove(&offset);
-            self.len -= (range.end.min(offset + bytes.len() as u64) - range.start.max(offset)) as usize;
-            if offset < range.start {
-                self.bytes.insert(offset, bytes.slice(..(range.start - offset) as usize));
-            }
-            if range.end < offset + bytes.len() as u64 {
-                self.bytes.insert(range.end, bytes.slice((range.end - offset) as usize..));
-            }
-        }
     }
 }
 

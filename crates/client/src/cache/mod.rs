@@ -15,6 +15,7 @@ mod node;
 mod reservations;
 mod rights;
 mod routes;
+mod runs;
 mod table;
 mod times;
 

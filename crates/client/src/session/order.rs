@@ -106,8 +106,10 @@ impl Sessions {
     }
 
     /// Whether a loss has yet to take with it the work that followed it on other shards.
+    #[inline]
     pub(crate) fn is_any_doomed(&self) -> bool {
-        self.sessions.entangled().into_iter().any(|shard| self[shard].stream().holds().doomed().is_some())
+        let is_doomed = |shard: ShardId| self[shard].stream().holds().doomed().is_some();
+        self.are_entangled && self.sessions.entangled().into_iter().any(is_doomed)
     }
 
     /// Blocks while `batch` may be lost, or is and its session has yet to end. That goes by every batch that it waits for.
