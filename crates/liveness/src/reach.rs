@@ -16,6 +16,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use deputy_proto::{ConnId, Instant, Reply, Request, ServerId};
+use rustc_hash::FxHashMap;
 
 use crate::config::Config;
 use crate::output::Output;
@@ -44,7 +45,7 @@ pub(crate) struct Audience {
     /// A client that is being served speaks at least this often, to renew its lease.
     max_silence: Duration,
     /// When each open connection last showed that it works both ways.
-    heard_at: BTreeMap<ConnId, Instant>,
+    heard_at: FxHashMap<ConnId, Instant>,
     /// The time in the latest hello on each.
     hellos: BTreeMap<ConnId, Instant>,
     /// When each of the latest connections was first heard.
@@ -61,7 +62,7 @@ impl Audience {
         }
         Audience {
             max_silence: config.longest_renewal_gap(),
-            heard_at: BTreeMap::new(),
+            heard_at: FxHashMap::default(),
             hellos: BTreeMap::new(),
             arrivals: VecDeque::new(),
             ticked_at: now,
@@ -97,7 +98,11 @@ impl Audience {
 
     /// Every connection that has sent this leader anything, and the time in its latest hello.
     pub(crate) fn connections(&self) -> impl Iterator<Item = (ConnId, Option<Instant>)> {
-        self.heard_at.keys().map(|conn| (*conn, self.hellos.get(conn).copied()))
+        self.in_order().map(|conn| (conn, self.hellos.get(&conn).copied()))
+    }
+
+    fn in_order(&self) -> impl Iterator<Item = ConnId> + use<> {
+        BTreeSet::from_iter(self.heard_at.keys().copied()).into_iter()
     }
 
     pub(crate) fn on_disconnect(&mut self, conn: ConnId) {
@@ -212,7 +217,7 @@ impl Audience {
     pub(crate) fn keep_alive(&mut self, now: Instant, timers: &mut TimerTable, out: &mut VecDeque<Output>) {
         if !timers.is_running(Timer::KeepAlivePause, now) {
             timers.start(Timer::KeepAlivePause, now);
-            out.extend(self.heard_at.keys().map(|&conn| Output::Reply { conn, reply: Reply::Delayed }));
+            out.extend(self.in_order().map(|conn| Output::Reply { conn, reply: Reply::Delayed }));
         }
     }
 }

@@ -16,6 +16,13 @@ pub(crate) struct Bound {
     long: Option<Box<Name>>,
 }
 
+impl Bound {
+    #[inline]
+    pub(crate) fn first_word(&self) -> u64 {
+        self.head[0]
+    }
+}
+
 impl From<&Name> for Bound {
     #[inline]
     fn from(name: &Name) -> Bound {

@@ -9,6 +9,7 @@
 
 mod audit;
 mod bound;
+mod bound_map;
 mod config;
 mod confirmed;
 mod doubt;

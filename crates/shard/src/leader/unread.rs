@@ -3,13 +3,14 @@
 //! Now and then a *bookmark* follows them, which the client sends back. While too much is unread, that session's queries about
 //! large inodes take turns, and it reads nothing ahead. Small answers never wait.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeSet, VecDeque};
 
 use deputy_proto::{Ino, MAX_QUERIES, PackRange, QueryId, Reply, SessionId};
+use rustc_hash::FxHashMap;
 
 pub(super) struct Unread {
     limit: usize,
-    accounts: BTreeMap<SessionId, Account>,
+    accounts: FxHashMap<SessionId, Account>,
     /// Those with anything in `turns`.
     waiting: BTreeSet<SessionId>,
 }
@@ -34,7 +35,7 @@ pub(super) enum Turn {
 
 impl Unread {
     pub(super) fn new(limit: usize) -> Unread {
-        Unread { limit, accounts: BTreeMap::new(), waiting: BTreeSet::new() }
+        Unread { limit, accounts: FxHashMap::default(), waiting: BTreeSet::new() }
     }
 
     pub(super) fn has_room(&self, session: SessionId) -> bool {

@@ -75,8 +75,12 @@ impl PreparedTable {
     }
 
     pub(crate) fn involving(&self, ino: Ino) -> impl Iterator<Item = (TxnId, &Prepared)> {
+        self.txns_involving(ino).map(|txn| (txn, &*self.all[&txn]))
+    }
+
+    pub(super) fn txns_involving(&self, ino: Ino) -> impl Iterator<Item = TxnId> {
         let from_ino = self.by_inode.range((ino, TxnId::default())..);
-        from_ino.take_while(move |&&(of, _)| of == ino).map(|(_, txn)| (*txn, &*self.all[txn]))
+        from_ino.take_while(move |&&(of, _)| of == ino).map(|&(_, txn)| txn)
     }
 
     /// Where these batches would move `dir`, unless they only bring it. Logs before format 8 depend on that.

@@ -6,14 +6,16 @@ use std::collections::{BTreeMap, BTreeSet};
 use deputy_proto::{Mode, Name, NameRange, SessionId, Span};
 use either::Either::{Left, Right};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use smallvec::SmallVec;
 
 use crate::bound::Bound;
+use crate::bound_map::BoundMap;
 use crate::session_map::SessionMap;
 
 #[derive(Clone, Default)]
 pub(crate) struct Split {
     /// Disjoint ranges held for writing, by start: each one's end and holder.
-    writers: Writers,
+    writers: BoundMap<(Bound, SessionId)>,
     /// Single names held for reading.
     readers: BTreeSet<(Name, SessionId)>,
     /// The writers that may have early grants from a former leader which are not in the log.
@@ -22,32 +24,31 @@ pub(crate) struct Split {
     pruned_at: u32,
 
     /// The starts in `writers` and the names in `readers`, so that one session's are found without a walk past all others'.
-    written_by: BySession<Bound>,
-    read_by: BySession<Name>,
+    written_by: BySession,
+    read_by: BySession,
 }
 
-type Writers = BTreeMap<Bound, (Bound, SessionId)>;
 /// No set is empty.
-type BySession<T> = SessionMap<BTreeSet<T>>;
+type BySession = SessionMap<BoundMap<()>>;
 
-fn list<T: Ord>(index: &mut BySession<T>, session: SessionId, item: T) {
-    index.get_or_insert_with(session, BTreeSet::new).insert(item);
+fn list(index: &mut BySession, session: SessionId, item: Bound) {
+    index.get_or_insert_with(session, BoundMap::default).insert(item, ());
 }
 
-fn unlist<T: Ord>(index: &mut BySession<T>, session: SessionId, item: &T) {
-    if index.get_mut(&session).is_some_and(|own| own.remove(item) && own.is_empty()) {
+fn unlist(index: &mut BySession, session: SessionId, item: &Bound) {
+    if index.get_mut(&session).is_some_and(|own| own.remove(item).is_some() && own.is_empty()) {
         index.remove(&session);
     }
 }
 
-fn count_of<T>(index: &BySession<T>, session: SessionId) -> usize {
-    index.get(&session).map_or(0, BTreeSet::len)
+fn count_of(index: &BySession, session: SessionId) -> usize {
+    index.get(&session).map_or(0, BoundMap::len)
 }
 
 /// A split in a checkpoint.
 #[derive(Serialize, Deserialize)]
-struct Stored<'a> {
-    writers: Cow<'a, Writers>,
+struct Stored<'a, Writers> {
+    writers: Writers,
     readers: Cow<'a, BTreeSet<(Name, SessionId)>>,
     /// Older formats have each session's counts of reads and writes here.
     unused: BTreeMap<SessionId, (usize, usize)>,
@@ -58,7 +59,7 @@ struct Stored<'a> {
 impl Serialize for Split {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         let (writers, readers, unheard) =
-            (Cow::Borrowed(&self.writers), Cow::Borrowed(&self.readers), Cow::Borrowed(&self.unheard));
+            (&self.writers, Cow::Borrowed(&self.readers), Cow::Borrowed(&self.unheard));
         Stored { writers, readers, unused: BTreeMap::new(), unheard, pruned_at: self.pruned_at }
             .serialize(serializer)
     }
@@ -66,12 +67,13 @@ impl Serialize for Split {
 
 impl<'de> Deserialize<'de> for Split {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Split, D::Error> {
-        let Stored { writers, readers, unheard, pruned_at, .. } = Stored::deserialize(deserializer)?;
-        let (mut written_by, mut read_by) = Default::default();
-        writers.iter().for_each(|(start, (_, writer))| list(&mut written_by, *writer, start.clone()));
-        readers.iter().for_each(|(name, reader)| list(&mut read_by, *reader, name.clone()));
-        let (writers, readers, unheard) = (writers.into_owned(), readers.into_owned(), unheard.into_owned());
-        Ok(Split { writers, readers, unheard, pruned_at, written_by, read_by })
+        let Stored { writers, readers, unheard, pruned_at, .. } =
+            Stored::<BTreeMap<_, _>>::deserialize(deserializer)?;
+        let (readers, unheard) = (readers.into_owned(), unheard.into_owned());
+        let mut split = Split { readers, unheard, pruned_at, ..Split::default() };
+        writers.into_iter().for_each(|(start, (end, writer))| split.add_writer(writer, start, end));
+        split.readers.iter().for_each(|(name, reader)| list(&mut split.read_by, *reader, name.into()));
+        Ok(split)
     }
 }
 
@@ -137,7 +139,7 @@ impl Split {
     /// The range that `name` is written under, and its holder.
     pub(crate) fn written_range(&self, name: &Name) -> Option<(NameRange, SessionId)> {
         let name = Bound::from(name);
-        let (start, (end, session)) = self.writers.range(..=&name).next_back()?;
+        let (start, (end, session)) = self.writers.last_where(|start| *start <= name)?;
         (name < *end).then(|| (NameRange { start: start.into(), end: end.into() }, *session))
     }
 
@@ -172,8 +174,7 @@ impl Split {
     }
 
     fn overlapping(&self, range: &NameRange) -> impl Iterator<Item = (&Bound, &Bound, SessionId)> + use<'_> {
-        let (first, from_end) =
-            (Bound::from(&range.start), self.writers.range(..Bound::from(&range.end)).rev());
+        let (first, from_end) = (Bound::from(&range.start), self.writers.before(Bound::from(&range.end)));
         from_end.map(|(start, (end, id))| (start, end, *id)).take_while(move |(_, end, _)| **end > first)
     }
 
@@ -181,7 +182,7 @@ impl Split {
     pub(crate) fn grant(&mut self, session: SessionId, mode: Mode, range: &NameRange) {
         match mode {
             Mode::Read if self.readers.insert((range.start.clone(), session)) => {
-                list(&mut self.read_by, session, range.start.clone())
+                list(&mut self.read_by, session, (&range.start).into())
             }
             Mode::Read => {}
             Mode::Write => {
@@ -200,7 +201,8 @@ impl Split {
         }
         let (first, after) = (Bound::from(&range.start), Bound::from(&range.end));
         let own = self.overlapping(range).filter(|&(_, _, holder)| holder == session);
-        for (start, end) in own.map(|(start, end, _)| (start.clone(), end.clone())).collect::<Vec<_>>() {
+        let own: SmallVec<[_; 1]> = own.map(|(start, end, _)| (start.clone(), end.clone())).collect();
+        for (start, end) in own {
             self.remove_writer(session, &start);
             if start < first {
                 self.add_writer(session, start, first.clone());
@@ -210,7 +212,8 @@ impl Split {
             }
         }
         if let Some(names) = self.read_by.get(&session).filter(|_| mode == Mode::Read) {
-            for name in Vec::from_iter(names.range::<Name, _>(&range.start..&range.end).cloned()) {
+            let within = names.before(after).take_while(|(name, _)| *name >= first);
+            for name in Vec::from_iter(within.map(|(name, _)| name.into())) {
                 self.remove_reader(session, name);
             }
         }
@@ -218,12 +221,12 @@ impl Split {
 
     /// Takes away all that `session` holds in at least `mode`.
     pub(crate) fn clear(&mut self, session: SessionId, mode: Mode) {
-        for start in self.written_by.remove(&session).unwrap_or_default() {
-            self.remove_writer(session, &start);
+        for (start, ()) in self.written_by.remove(&session).unwrap_or_default().iter() {
+            self.writers.remove(start);
         }
         if mode == Mode::Read {
-            for name in self.read_by.remove(&session).unwrap_or_default() {
-                self.remove_reader(session, name);
+            for (name, ()) in self.read_by.remove(&session).unwrap_or_default().iter() {
+                self.readers.remove(&(name.into(), session));
             }
         }
     }
@@ -249,7 +252,7 @@ impl Split {
     }
 
     fn remove_reader(&mut self, session: SessionId, name: Name) {
-        unlist(&mut self.read_by, session, &name);
+        unlist(&mut self.read_by, session, &(&name).into());
         self.readers.remove(&(name, session));
     }
 }

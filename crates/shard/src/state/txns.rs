@@ -49,7 +49,10 @@ impl Txns {
 
     /// The batches in doubt that involve `ino`. While there are any, no right on it is granted.
     fn doubts_about(&self, ino: Ino) -> impl Iterator<Item = &Prepared> {
-        self.prepared.involving(ino).filter(|(txn, _)| self.in_doubt.contains(txn)).map(|(_, it)| it)
+        // A busy directory has hundreds of prepared batches, and mostly no batch at all is in doubt.
+        let involved = (!self.in_doubt.is_empty()).then(|| self.prepared.txns_involving(ino));
+        let in_doubt = involved.into_iter().flatten().filter(|txn| self.in_doubt.contains(txn));
+        in_doubt.filter_map(|txn| self.prepared.get(txn))
     }
 
     pub(crate) fn is_in_doubt(&self, ino: Ino) -> bool {
