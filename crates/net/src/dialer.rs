@@ -52,7 +52,6 @@ const FAR: Duration = Duration::from_millis(250);
 pub struct ClientKey(pub u32);
 
 #[derive(Debug)]
-#[expect(clippy::large_enum_variant, reason = "nearly all are replies")]
 pub enum DialEvent {
     Reply {
         client: ClientKey,

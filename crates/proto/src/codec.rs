@@ -23,6 +23,14 @@ pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
     out
 }
 
+/// The same for a value that is mostly long runs of bytes. It is measured first, so that those are copied only once.
+pub fn encode_bulky<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
+    let size = postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default());
+    let mut out = Vec::with_capacity(size.expect("our types always encode"));
+    encode_into(value, &mut out);
+    out
+}
+
 /// Appends the encoding of `value` to `out`.
 pub fn encode_into<T: Serialize + ?Sized>(value: &T, out: &mut Vec<u8>) {
     postcard::serialize_with_flavor(value, Append(out)).expect("our types always encode");

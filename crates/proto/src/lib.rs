@@ -45,7 +45,9 @@ pub use attr::{Attr, Birth, Kind, Settings, Target};
 pub use batch_codec::{decode_records, encode_records};
 pub use certificate::CertificateName;
 pub use claim::{Claim, Seal, SealStage};
-pub use codec::{DecodeError, MAX_REPLY_BYTES, MAX_REQUEST_BYTES, decode, decode_next, encode, encode_into};
+pub use codec::{
+    DecodeError, MAX_REPLY_BYTES, MAX_REQUEST_BYTES, decode, decode_next, encode, encode_bulky, encode_into,
+};
 pub use entries::Entries;
 pub use eviction::{EvictionReason, RecallTimer};
 pub use expiry::Expiry;

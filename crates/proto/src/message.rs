@@ -373,7 +373,7 @@ pub enum Reply {
         parts: u32,
         answer: Answer,
     },
-    Recall(Recall),
+    Recall(Box<Recall>),
     /// The oldest call that waits for what has been recalled of `ino` is this old. Younger calls should give way to it.
     Urge {
         ino: Ino,
@@ -496,7 +496,7 @@ pub enum Reply {
 pub enum Answer {
     /// The right that was asked for, then any that were prefetched. With none, the client must ask again.
     Granted(Vec<Grant>),
-    Glimpse(Glimpse),
+    Glimpse(Box<Glimpse>),
     /// How other sessions have the file open, according to their pins.
     OpenElsewhere(OpenMode),
     /// Nobody takes the directory to be changing any more, unless it is.

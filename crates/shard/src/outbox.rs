@@ -168,7 +168,7 @@ mod tests {
     #[test]
     fn leases_pass_and_so_do_recalls_that_follow_nothing() {
         let (id, ino, span, kind) = (RecallId(1), deputy_proto::Ino::ROOT, Span::Whole, RecallKind::Revoke);
-        let recall = Reply::Recall(Recall {
+        let recall = Reply::Recall(Box::new(Recall {
             id,
             ino,
             span,
@@ -176,7 +176,7 @@ mod tests {
             also: Vec::new(),
             with_target: false,
             is_for_times: false,
-        });
+        }));
         let renewed = (1, Reply::Renewed { sent: Default::default(), lease: Default::default() });
         let outbox = &mut Outbox::default();
         outbox.on_batch_taken(1);

@@ -10,7 +10,7 @@ use deputy_proto::probe::{self, Bug};
 use deputy_proto::{
     Extent, Format, INDEX_SHARD, Ino, Instant, Intent, Mode, Moment, Note, PackHolds, PackId, Principal,
     Query, QueryId, Reply, Request, Retired, ServerId, SessionId, ShardCount, ShardId, Space, Spaces, Span,
-    Stock, decode, encode,
+    Stock, decode, encode_bulky,
 };
 
 use crate::audit::{Audits, Capture, marks_in};
@@ -447,7 +447,7 @@ impl Shard {
         self.name_waits.set_time(now);
         let entry = leader.propose(now, self.is_between_beats, &self.state, &mut self.outputs);
         self.outbox.pace(now, self.pacer.beat(), leader.has_entries_in_flight());
-        entry.map(|entry| encode(&entry))
+        entry.map(|entry| encode_bulky(&entry))
     }
 
     /// Applies a committed entry. After an error this replica must stop.

@@ -676,7 +676,6 @@ impl State {
     }
 
     /// The live session that a greeting leads to, or else what to tell the client.
-    #[expect(clippy::result_large_err, reason = "greetings are rare")]
     fn admit(
         &mut self,
         who: Principal,
@@ -705,7 +704,6 @@ impl State {
     }
 
     /// The same for one that may be a repeat. If its session is in use, the client has had a welcome, and awaits none.
-    #[expect(clippy::result_large_err, reason = "greetings are rare")]
     fn admit_once(
         &mut self,
         key: (Principal, Opening),

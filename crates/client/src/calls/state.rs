@@ -361,7 +361,7 @@ impl CallState {
 
     pub(crate) fn glimpse(&self, ino: Ino) -> Option<&Glimpse> {
         self.answers_about(ino)
-            .find_map(|answer| if let Answer::Glimpse(it) = answer { Some(it) } else { None })
+            .find_map(|answer| if let Answer::Glimpse(it) = answer { Some(&**it) } else { None })
     }
 
     pub(super) fn note_glimpse(&mut self, ino: Ino, version: u64) {

@@ -103,7 +103,6 @@ pub(crate) struct Sessions {
 }
 
 /// What is left of a reply for the rest of the client to act on.
-#[expect(clippy::large_enum_variant, reason = "it is handled at once, and never stored")]
 pub(crate) enum Inbound {
     /// The session has been opened or resumed. It must be polled.
     Welcome,
@@ -589,7 +588,7 @@ impl Sessions {
             }
             Reply::Overtaken { older_than } => return Some(Inbound::Overtaken(older_than)),
             // A client that is closing ignores these, since its goodbye releases everything.
-            Reply::Recall(recall) if !self.is_closing => return Some(Inbound::Recall(recall)),
+            Reply::Recall(recall) if !self.is_closing => return Some(Inbound::Recall(*recall)),
             Reply::Remote { dir, inodes } => return Some(Inbound::Remote(dir, inodes)),
             Reply::Urge { ino, call_age } => return Some(Inbound::Urge(ino, call_age)),
             Reply::Resize { ino, number, saved } if ino.origin() == shard => {

@@ -126,7 +126,7 @@ fn a_client_is_stranded_by_a_leader_that_goes_on_asking_and_never_answers() {
                 with_target: false,
                 is_for_times: false,
             };
-            sessions.on_reply(rt, ServerId(0), SHARD, Reply::Recall(recall));
+            sessions.on_reply(rt, ServerId(0), SHARD, Reply::Recall(recall.into()));
         }
         sessions.poll(rt, SHARD, Progress::Done);
         for (server, request) in sent(rt) {

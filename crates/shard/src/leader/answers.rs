@@ -135,7 +135,7 @@ pub(super) fn glimpse(
     let child = named.map(|target| target.ino).filter(is_current).and_then(|child| state.tree().get(child));
     // A directory's writer asks only once it has narrowed that right, behind changes that have yet to come.
     let is_own = inode.dir().is_some() && holders.writer(ino) == Some(waiter.session);
-    Answer::Glimpse(Glimpse {
+    Answer::Glimpse(Box::new(Glimpse {
         attr: inode.attr,
         holes: inode.holes(),
         birth: state.tree().birth(ino, inode),
@@ -144,5 +144,5 @@ pub(super) fn glimpse(
         parent: inode.dir().map_or(ino, |dir| dir.parent),
         entries,
         child: child.filter(|child| child.holes() == 0).map(|child| child.attr),
-    })
+    }))
 }

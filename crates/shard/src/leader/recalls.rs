@@ -202,9 +202,9 @@ fn new_timer(state: &State, now: Instant) -> RecallTimer {
 
 fn message(id: RecallId, subject: &Subject, Extras { also, with_target, is_for_times }: Extras) -> Reply {
     match *subject {
-        Subject::Right { ino, ref span, kind } => {
-            Reply::Recall(Recall { id, ino, span: span.clone(), kind, also, with_target, is_for_times })
-        }
+        Subject::Right { ino, ref span, kind } => Reply::Recall(
+            Recall { id, ino, span: span.clone(), kind, also, with_target, is_for_times }.into(),
+        ),
         Subject::Txn { batch, .. } => Reply::Inquiry(Inquiry { id, txn: Some(batch), custody: None }),
         Subject::Liveness => Reply::Inquiry(Inquiry { id, txn: None, custody: None }),
         Subject::Custody(ino) => Reply::Inquiry(Inquiry { id, txn: None, custody: Some(ino) }),
