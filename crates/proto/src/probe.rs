@@ -78,6 +78,8 @@ pub enum Bug {
     IgnoreEarlyGrants,
     /// Unique: a leader gives a name out early although it has just given it to another.
     GrantEarlyTwice,
+    /// Unique: an early grant waits for no verdict, though it rests on a removal that the other replicas may refuse.
+    PassEveryVerdict,
     /// Time: a leader stays although no client reaches it.
     KeepUnreachableLeader,
     /// Time: a dead server keeps its vote, so one that restarts waits for it.
@@ -267,6 +269,7 @@ impl Bug {
         Bug::ReuseRange,
         Bug::IgnoreEarlyGrants,
         Bug::GrantEarlyTwice,
+        Bug::PassEveryVerdict,
         Bug::KeepUnreachableLeader,
         Bug::KeepDeadVoter,
         Bug::ForgetSilentVoter,

@@ -28,6 +28,7 @@ mod shard;
 mod state;
 mod status;
 mod surveys;
+mod unchecked;
 
 pub use audit::Capture;
 pub use config::{Config, Policy};

@@ -2,6 +2,7 @@
 //!
 //! Only a later entry says what the leader made of an earlier one (`state/verdicts.rs`). Without it, replicas that all refuse a batch
 //! can't know that the leader took it. So nobody hears of a batch, or of its effects, until such an entry has been applied.
+//! An early grant passes if no such batch bears on it (`unchecked.rs`).
 //!
 //! A shard that has a beat also *gathers* the replies of a round. What a client has sent in one packet is then answered in one.
 //! But a call waits for a grant, so that leaves at once unless it would pass another reply to its client.
@@ -9,16 +10,17 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use deputy_proto::probe::{self, Bug};
 use deputy_proto::{Answer, Instant, Note, Reply};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::output::{ConnId, Output};
+use crate::unchecked::{Effects, Unchecked};
 
 #[derive(Default)]
 pub(crate) struct Outbox {
-    /// How many entries must have been checked for new output to leave, unless they have been.
-    awaited: Option<u64>,
-    /// In order, each with the same.
+    unchecked: Unchecked,
+    /// In order, each with how many entries must have been checked for it to leave.
     held: VecDeque<(u64, Output)>,
     /// The same for the last reply that is held for each connection.
     last_held: FxHashMap<ConnId, u64>,
@@ -32,7 +34,7 @@ pub(crate) struct Outbox {
 impl Outbox {
     pub(crate) fn take_in(&mut self, outputs: &mut VecDeque<Output>) {
         for output in outputs.drain(..) {
-            match self.awaited.filter(|_| self.must_wait(&output)) {
+            match self.unchecked.awaited().filter(|_| self.must_wait(&output)) {
                 Some(entries) => {
                     if let Output::Reply { conn, .. } = output {
                         self.last_held.insert(conn, entries);
@@ -88,6 +90,14 @@ impl Outbox {
                 conn,
                 reply: Reply::Recall(_) | Reply::Inquiry(_) | Reply::Part { .. } | Reply::Bookmark(_),
             } => self.last_held.contains_key(conn),
+            Output::Reply { conn, reply: Reply::Answer { answer: Answer::Early { grant, .. }, .. } } => {
+                let waits = self.last_held.contains_key(conn)
+                    || self.unchecked.bears_on(grant) && !probe::planted(Bug::PassEveryVerdict);
+                if !waits {
+                    probe::reached("let an early grant pass a verdict");
+                }
+                waits
+            }
             Output::Reply { .. } | Output::Shelve { .. } => true,
             Output::Note { note, .. } => {
                 matches!(
@@ -103,14 +113,14 @@ impl Outbox {
         }
     }
 
-    /// The leader has taken a batch in the last of so many `entries`.
-    pub(crate) fn on_batch_taken(&mut self, entries: u64) {
-        self.awaited = Some(entries);
+    /// The leader has applied the last of so many `entries`.
+    pub(crate) fn on_applied(&mut self, entries: u64, effects: Effects) {
+        self.unchecked.on_applied(entries, effects);
     }
 
     /// An entry has been applied that has the leader's verdicts on so many `entries`.
     pub(crate) fn on_checked(&mut self, entries: u64) {
-        self.awaited.take_if(|awaited| *awaited <= entries);
+        self.unchecked.on_checked(entries);
         self.last_held.retain(|_, awaited| *awaited > entries);
         while let Some((_, output)) = self.held.pop_front_if(|(awaited, _)| *awaited <= entries) {
             self.pass(output);
@@ -130,7 +140,7 @@ impl Outbox {
 
 #[cfg(test)]
 mod tests {
-    use deputy_proto::{Recall, RecallId, RecallKind, Seq, Span};
+    use deputy_proto::{Recall, RecallId, RecallKind, Seq, SessionId, Span};
 
     use super::*;
 
@@ -145,6 +155,10 @@ mod tests {
         std::iter::from_fn(|| outbox.poll()).map(describe).collect()
     }
 
+    fn take_batch(outbox: &mut Outbox, entries: u64) {
+        outbox.on_applied(entries, Effects { senders: vec![SessionId(1)], ..Effects::default() });
+    }
+
     fn saved(batch: u64) -> (u64, Reply) {
         (1, Reply::Saved { through: Seq(batch), credit: 1, window: 1, is_overfull: false })
     }
@@ -154,7 +168,7 @@ mod tests {
         let outbox = &mut Outbox::default();
         for entries in 1..4 {
             outbox.on_checked(entries - 1);
-            outbox.on_batch_taken(entries);
+            take_batch(outbox, entries);
             assert_eq!(
                 say(outbox, vec![saved(entries)]),
                 Vec::from_iter((entries > 1).then(|| saved(entries - 1)))
@@ -179,7 +193,7 @@ mod tests {
         }));
         let renewed = (1, Reply::Renewed { sent: Default::default(), lease: Default::default() });
         let outbox = &mut Outbox::default();
-        outbox.on_batch_taken(1);
+        take_batch(outbox, 1);
         let said = vec![saved(1), (1, recall.clone()), (2, recall.clone()), renewed.clone()];
         assert_eq!(say(outbox, said), [(2, recall.clone()), renewed]);
         outbox.on_checked(1);
@@ -205,7 +219,7 @@ mod tests {
     fn parts_of_an_answer_pass_if_they_follow_nothing() {
         let part = Reply::Part { query: deputy_proto::QueryId(1), part: Box::default() };
         let outbox = &mut Outbox::default();
-        outbox.on_batch_taken(1);
+        take_batch(outbox, 1);
         assert_eq!(say(outbox, vec![saved(1), (1, part.clone()), (2, part.clone())]), [(2, part)]);
     }
 }

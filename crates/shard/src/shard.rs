@@ -471,10 +471,11 @@ impl Shard {
         self.fill_outbox();
         if let Some(leader) = &mut self.leader {
             self.outbox.on_checked(checked);
-            if events.show_a_batch_taken() {
-                self.outbox.on_batch_taken(self.state.basis().entries);
+            let effects = events.take_effects();
+            if !effects.senders.is_empty() {
                 leader.log_verdicts();
             }
+            self.outbox.on_applied(self.state.basis().entries, effects);
             leader.on_applied(now, events, &self.state, &mut self.outputs);
         }
         Ok(())

@@ -398,6 +398,7 @@ impl State {
         self.verdicts.check(entry.basis)?;
         self.moved.clear();
         self.tree.take_effects();
+        self.rights.ended_writes = events.is_collecting().then(Default::default);
         self.advance_to(entry.time);
         self.totals.queries += u64::from(entry.queries);
         for recall in entry.recalls {
@@ -415,6 +416,7 @@ impl State {
             let given = self.on_decision(decision);
             events.push(|| Event::Decided(given));
         }
+        events.ended_writes = self.rights.ended_writes.take().unwrap_or_default();
         self.history.on_entry_applied();
         let Totals { changes, records, grants, evictions, dropped_commits, .. } = self.totals;
         let sessions = self.sessions.iter().len() as u64;

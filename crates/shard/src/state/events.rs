@@ -7,6 +7,7 @@ use deputy_proto::{
 
 use crate::output::{ConnId, Output};
 use crate::right::Right;
+use crate::unchecked::{Effects, EndedWrites};
 
 #[derive(Debug)]
 pub(crate) enum Event {
@@ -90,6 +91,7 @@ pub(crate) struct Events {
     is_collecting: bool,
     events: Vec<Event>,
     freed: Vec<Ino>,
+    pub(super) ended_writes: EndedWrites,
 }
 
 impl Events {
@@ -117,10 +119,23 @@ impl Events {
         }
     }
 
-    pub(crate) fn show_a_batch_taken(&self) -> bool {
-        self.events
-            .iter()
-            .any(|it| matches!(it, Event::Saved { .. } | Event::Reply(_, Reply::Prepared { .. })))
+    pub(super) fn is_collecting(&self) -> bool {
+        self.is_collecting
+    }
+
+    pub(crate) fn take_effects(&mut self) -> Effects {
+        let mut effects =
+            Effects { ended_writes: std::mem::take(&mut self.ended_writes), ..Effects::default() };
+        for event in &self.events {
+            match *event {
+                Event::Saved { session, .. } | Event::Reply(session, Reply::Prepared { .. }) => {
+                    effects.senders.push(session)
+                }
+                Event::Ended(session) => effects.ended_sessions.push(session),
+                _ => {}
+            }
+        }
+        effects
     }
 
     pub(crate) fn into_parts(self) -> (Vec<Event>, Vec<Ino>) {

@@ -18,6 +18,7 @@ use super::readers::{Page, Readers};
 use super::sessions::Sessions;
 use super::split::Split;
 use crate::right::Right;
+use crate::unchecked::EndedWrites;
 
 #[derive(Clone, Default)]
 pub(crate) struct Rights {
@@ -26,6 +27,8 @@ pub(crate) struct Rights {
     splits: CowMap<Arc<Split>>,
     /// How many rights on names each live session has, over all of `splits`.
     name_rights: FxHashMap<SessionId, usize>,
+    /// Only while a leader applies an entry. It is no part of the replicated state.
+    pub(super) ended_writes: Option<EndedWrites>,
 }
 
 /// The range, or the whole directory, that one session was last found to write. It saves a search among thousands for each record of a
@@ -204,7 +207,7 @@ impl Rights {
         match kind {
             RecallKind::Flush => {}
             RecallKind::Downgrade => {
-                if clear_writer(tree, session, ino) {
+                if self.clear_writer(tree, session, ino) {
                     self.readers.add(session, ino);
                 }
                 self.take_names(session, ino, span, Mode::Write);
@@ -298,11 +301,24 @@ impl Rights {
     }
 
     fn revoke_whole(&mut self, tree: &mut Namespace, session: SessionId, ino: Ino) {
-        clear_writer(tree, session, ino);
+        self.clear_writer(tree, session, ino);
         self.readers.remove(session, ino);
     }
 
     fn take_names(&mut self, session: SessionId, dir: Ino, span: &Span, at_least: Mode) {
+        if let Some((ended, split)) =
+            self.ended_writes.as_mut().and_then(|it| Some((it, self.splits.get(dir.0)?)))
+        {
+            match span {
+                Span::Whole => {
+                    split.ranges_of(session).for_each(|(start, end)| ended.add_names(dir, start, end))
+                }
+                Span::Names(NameRange { start, end }) if start < end => {
+                    ended.add_names(dir, start.into(), end.into())
+                }
+                Span::Names(_) => {}
+            }
+        }
         self.edit_split(session, dir, |split| match span {
             Span::Whole => split.clear(session, at_least),
             Span::Names(range) => split.subtract(session, at_least, range),
@@ -323,15 +339,15 @@ impl Rights {
             self.splits.remove(dir.0);
         }
     }
-}
 
-/// Returns whether `session` was the writer.
-fn clear_writer(tree: &mut Namespace, session: SessionId, ino: Ino) -> bool {
-    let is_writer = tree.get(ino).is_some_and(|inode| inode.access.writer == session);
-    if is_writer {
+    /// Returns whether `session` was the writer.
+    fn clear_writer(&mut self, tree: &mut Namespace, session: SessionId, ino: Ino) -> bool {
+        let written = tree.get(ino).filter(|inode| inode.access.writer == session);
+        let Some(is_dir) = written.map(|inode| inode.dir().is_some()) else { return false };
         tree.edit_access(ino, |access| access.writer = Access::NOBODY);
+        self.ended_writes.iter_mut().filter(|_| is_dir).for_each(|ended| ended.add_whole(ino));
+        true
     }
-    is_writer
 }
 
 #[cfg(test)]

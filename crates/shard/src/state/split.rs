@@ -103,6 +103,13 @@ impl Split {
         self.written_by.get(&session).is_some()
     }
 
+    /// The start and end of each range that `session` writes.
+    pub(crate) fn ranges_of(&self, session: SessionId) -> impl Iterator<Item = (Bound, Bound)> {
+        let starts = self.written_by.get(&session).into_iter().flat_map(BoundMap::iter);
+        let ranges = starts.filter_map(|(start, ())| self.writers.last_where(|it| it <= start));
+        ranges.map(|(start, (end, _))| (start.clone(), end.clone()))
+    }
+
     pub(crate) fn unheard(&self) -> &BTreeSet<SessionId> {
         &self.unheard
     }

@@ -4,6 +4,7 @@ mod batches;
 mod beats;
 mod builds;
 mod cold_starts;
+mod early_grants;
 mod expiry;
 mod liars;
 mod limits;

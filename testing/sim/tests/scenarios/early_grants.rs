@@ -1,8 +1,10 @@
 //! Names that a leader grants from memory, and what becomes of them when it is replaced before it has logged them.
 
+use std::collections::BTreeSet;
+
 use deputy_client::{FsError, NewInode};
 use deputy_proto::probe::{self, Bug};
-use deputy_proto::{Ino, ShardId};
+use deputy_proto::{Ino, Mode, ShardId};
 use deputy_sim::{ClientId, Fs, FsResult, World, millis, secs};
 
 use super::{LOST, cluster, every_moment, evictions, ls, must, readmit, restart_servers, syncfs};
@@ -153,4 +155,38 @@ fn a_writer_that_one_leader_has_never_heard_is_waited_for_by_the_next() {
     restart_servers(&mut world);
     world.run_for(secs(5));
     race_for_x2_after_making(&[], (world, a, b));
+}
+
+/// The leader has taken the removal of `d/x2`. The other replicas may yet refuse that, and go on without it.
+fn make_names_before_the_verdict_on_a_removal() {
+    let (mut world, a, b) = sharing();
+    must(&mut world, a, async |fs| claim(&fs, "d/x2").await.and(fs.save().await));
+    let dir = must(&mut world, b, async |fs| fs.locate("d/x2").await).dir;
+    let third = world.add_client();
+    must(&mut world, third, async |fs| claim(&fs, "d/q8").await.and(fs.save().await));
+    world.servers().into_iter().for_each(|server| world.set_disk_lag(server, millis(200)));
+    world.spawn(a, async |fs| fs.unlink("d/x2").await.and(fs.syncfs().await));
+    world.await_that("the leader had freed the name", |world| {
+        let writers = world.shard(SHARD).holders(dir).into_iter().filter(|it| it.1 == Mode::Write);
+        BTreeSet::from_iter(writers.map(|it| it.0)).len() == 2
+    });
+    let [fresh, removed] =
+        ["d/f5", "d/x2"].map(|path| world.spawn(b, async move |fs| claim(&fs, path).await));
+    world.run_for(millis(20));
+    assert!(fresh.is_done());
+    assert!(!removed.is_done(), "a name was made that other replicas may still have");
+    world.join(removed).unwrap();
+    world.audit();
+}
+
+#[test]
+fn a_name_is_not_granted_on_the_strength_of_a_removal_that_may_yet_be_refused() {
+    make_names_before_the_verdict_on_a_removal();
+}
+
+#[test]
+#[should_panic(expected = "a name was made that other replicas may still have")]
+fn a_leader_whose_early_grants_pass_every_verdict_is_caught() {
+    probe::plant(Some(Bug::PassEveryVerdict));
+    make_names_before_the_verdict_on_a_removal();
 }
