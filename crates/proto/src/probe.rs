@@ -80,6 +80,8 @@ pub enum Bug {
     GrantEarlyTwice,
     /// Unique: an early grant waits for no verdict, though it rests on a removal that the other replicas may refuse.
     PassEveryVerdict,
+    /// Unique or Fresh: a new leader does not wait for those who had tickets for early grants.
+    IgnoreTickets,
     /// Time: a leader stays although no client reaches it.
     KeepUnreachableLeader,
     /// Time: a dead server keeps its vote, so one that restarts waits for it.
@@ -270,6 +272,7 @@ impl Bug {
         Bug::IgnoreEarlyGrants,
         Bug::GrantEarlyTwice,
         Bug::PassEveryVerdict,
+        Bug::IgnoreTickets,
         Bug::KeepUnreachableLeader,
         Bug::KeepDeadVoter,
         Bug::ForgetSilentVoter,

@@ -65,6 +65,9 @@ pub struct Policy {
     pub crowded_above_bytes: usize,
     /// With this many clients at work, it takes their requests on a [beat](crate::Shard::beat).
     pub crowd: usize,
+    /// Where so many others write, a client that is granted a name gets a ticket for early grants, which lasts this long.
+    pub writers_for_tickets: usize,
+    pub ticket_lifetime: Duration,
     /// What it writes to the log when it takes over.
     pub limits: Limits,
 }
@@ -89,6 +92,8 @@ impl Default for Policy {
             bundle_from_packs: 64,
             crowded_above_bytes: 96 << 20,
             crowd: 64,
+            writers_for_tickets: 8,
+            ticket_lifetime: Duration::from_secs(60),
             limits: Limits::default(),
         }
     }

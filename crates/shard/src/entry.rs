@@ -252,6 +252,12 @@ pub(crate) enum Command {
         bundle: PackId,
         packs: Vec<(PackId, Vec<(u32, u32)>)>,
     },
+    /// Until then the session may be given early grants in `dir`, though it writes no name there. Since format 11.
+    Ticket {
+        session: SessionId,
+        dir: Ino,
+        expiry: Instant,
+    },
     /// For `make test-upgrade`. It must stay last.
     #[cfg(feature = "next-format")]
     Next,

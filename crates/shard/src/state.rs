@@ -35,6 +35,7 @@ mod split;
 mod stream;
 mod survey;
 mod swept;
+mod tickets;
 mod two_phase;
 mod txns;
 mod verdicts;
@@ -399,6 +400,9 @@ impl State {
         self.moved.clear();
         self.tree.take_effects();
         self.rights.ended_writes = events.is_collecting().then(Default::default);
+        if entry.commands.iter().any(|it| matches!(it, Command::Lead { .. })) {
+            self.await_ticket_holders();
+        }
         self.advance_to(entry.time);
         self.totals.queries += u64::from(entry.queries);
         for recall in entry.recalls {
@@ -451,6 +455,8 @@ impl State {
                 };
                 holder.note_used();
                 self.away.remove(&session);
+                // It restated its early grants before it asked.
+                self.rights.tickets.on_heard(session, rights[0].ino);
                 rights.retain(|right| self.is_grantable(session, right));
                 for right in &rights {
                     self.take_forfeited(session, right);
@@ -493,6 +499,9 @@ impl State {
                 self.lease_bound.on_new_leader(self.time, patience);
                 self.recalls.skip_leaders(1);
                 self.rights.on_new_leader(&self.away);
+            }
+            Command::Ticket { session, dir, expiry } if self.sessions.is_live(session) => {
+                self.rights.tickets.give(self.time, session, dir, expiry)
             }
             Command::Away { session } => {
                 self.away.extend(self.sessions.is_live(session).then_some(session));
@@ -617,6 +626,7 @@ impl State {
                 self.format = self.format.max(format);
             }
             Command::Lock { .. }
+            | Command::Ticket { .. }
             | Command::Audit { .. }
             | Command::Loan { .. }
             | Command::HoldPacks { .. } => {}

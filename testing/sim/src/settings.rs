@@ -116,6 +116,7 @@ impl Settings {
         settings.policy.part_bytes = draw_part_bytes(rng);
         settings.policy.unread_bytes = draw_unread_bytes(rng);
         settings.policy.crowd = draw_crowd(rng);
+        (settings.policy.writers_for_tickets, settings.policy.ticket_lifetime) = draw_tickets(rng);
         settings
     }
 
@@ -165,6 +166,15 @@ fn draw_unread_bytes(rng: &Rng) -> usize {
 fn draw_crowd(rng: &Rng) -> usize {
     let usual = Policy::default().crowd;
     pick(&mut Rng::with_seed(rng.get_seed().rotate_left(41)), &[1, 2, usual, usual, usual, usual])
+}
+
+/// In most runs one other writer is enough for a ticket, and in some those expire soon. It takes nothing from `rng`.
+fn draw_tickets(rng: &Rng) -> (usize, Duration) {
+    let (rng, usual) = (&mut Rng::with_seed(rng.get_seed().rotate_left(29)), Policy::default());
+    (
+        pick(rng, &[1, 1, 1, usual.writers_for_tickets]),
+        pick(rng, &[secs(1), usual.ticket_lifetime, usual.ticket_lifetime]),
+    )
 }
 
 /// No limit is so low that a correct client would meet it.

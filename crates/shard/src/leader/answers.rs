@@ -3,7 +3,7 @@
 use deputy_namespace::Inode;
 use deputy_proto::probe;
 use deputy_proto::{
-    Answer, EarlyGrantId, Entries, Glimpse, Grant, Ino, Intent, Location, Mode, Name, PackRange, Residence,
+    Answer, EarlyGrantId, Entries, Glimpse, Grant, Ino, Intent, Location, Name, PackRange, Residence,
     SessionId, Span, Target,
 };
 use rustc_hash::FxHashSet;
@@ -120,7 +120,6 @@ pub(super) fn glimpse(
 ) -> Answer {
     probe::reached("answered with a glimpse");
     let (holders, named) = (state.holders(), named_child(state, ino, &waiter.intent));
-    let has_name_writers = |dir| holders.of_names(dir, Mode::Write).next().is_some();
     let entries = match (&waiter.intent, inode.dir()) {
         (Intent::List, Some(dir)) => dir.entries.clone(),
         (Intent::Lookup { name, .. }, _) => named.map(|target| (&**name, target)).into_iter().collect(),
@@ -129,7 +128,7 @@ pub(super) fn glimpse(
     let is_current = |&child: &Ino| {
         holders.writer(child).is_none_or(|writer| waiter.has_flushed(writer))
             && !state.txns().involves(child)
-            && !has_name_writers(child)
+            && !holders.may_have_name_writers(child)
             && state.tree().xattrs(child).is_empty()
     };
     let child = named.map(|target| target.ino).filter(is_current).and_then(|child| state.tree().get(child));

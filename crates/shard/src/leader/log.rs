@@ -42,7 +42,8 @@ impl Leader {
         self.with_liveness(state, out, |liveness, shard| {
             recalls.iter_mut().for_each(|it| it.is_given_up = liveness.is_given_up(it.holder, shard))
         });
-        let commands = self.intake.take();
+        let mut commands = self.intake.take();
+        commands.append(self.arbiter.name_grants().new_tickets());
         self.on_proposing(&commands, state, out);
         Some(Entry { time, basis: state.basis(), queries, recalls, early_grants, commands, decisions })
     }

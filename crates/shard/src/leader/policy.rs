@@ -103,8 +103,7 @@ impl Chooser {
     /// Whether names in `dir` are held for writing, or will be again in a moment. It then shows the present as its mtime.
     pub(super) fn is_changing(&self, state: &State, dir: Ino) -> bool {
         let holders = state.holders();
-        holders.of_names(dir, Mode::Write).next().is_some()
-            || self.changing.has(dir) && holders.writer(dir).is_none()
+        holders.may_have_name_writers(dir) || self.changing.has(dir) && holders.writer(dir).is_none()
     }
 
     /// An anchor to go with a right on names that may soon be recalled. The directory then stays cached, and with it the
@@ -220,6 +219,7 @@ impl Chooser {
         dir.entries.len() <= unasked + unasked.saturating_mul(prefetch) / PREFETCH_PER_DOUBLE
             && (is_working_through || dir.entries.wire_bytes() <= PART_BYTES)
             && !self.fought_over.has(ino)
+            && !state.holders().has_unheard_tickets(ino)
             && state.holders().of_names(ino, disturbed).all(|holder| holder == asker)
             && (mode == Mode::Read || !is_wanted_back())
     }

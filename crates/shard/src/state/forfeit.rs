@@ -27,6 +27,7 @@ impl State {
         let is_for_pin = kind == RecallKind::Flush && self.pins.mode(ino, holder).writes;
         !is_for_pin
             && !subject.is_roll_call()
+            && !self.tickets().is_unheard(holder, ino)
             && self.holders().writers_over(ino, span).all(|writer| writer != holder)
     }
 

@@ -17,6 +17,7 @@ use rustc_hash::FxHashMap;
 use super::readers::{Page, Readers};
 use super::sessions::Sessions;
 use super::split::Split;
+use super::tickets::Tickets;
 use crate::right::Right;
 use crate::unchecked::EndedWrites;
 
@@ -27,6 +28,7 @@ pub(crate) struct Rights {
     splits: CowMap<Arc<Split>>,
     /// How many rights on names each live session has, over all of `splits`.
     name_rights: FxHashMap<SessionId, usize>,
+    pub(super) tickets: Tickets,
     /// Only while a leader applies an entry. It is no part of the replicated state.
     pub(super) ended_writes: Option<EndedWrites>,
 }
@@ -85,22 +87,35 @@ impl<'a> Holders<'a> {
     /// Those who may hold some of `span` by an early grant that a former leader never logged. Such a grant is for names
     /// that did not exist and that nobody held, and they can have come to neither since.
     pub(crate) fn unheard_over(self, dir: Ino, span: &Span) -> impl Iterator<Item = SessionId> {
-        let may_be_taken = |split: &&Split| {
+        let (split, tickets) = (self.split(dir), &self.rights.tickets);
+        let writers = split.into_iter().flat_map(Split::unheard).copied();
+        let may_be_taken = || {
             let exists =
                 |name: &Name| self.tree.get(dir).and_then(|it| it.dir()?.entries.get(name)).is_some();
-            let is_held = |name| split.written_range(name).is_some_and(|(.., it)| self.sessions.is_live(it));
+            let is_held = |name| {
+                split.and_then(|it| it.written_range(name)).is_some_and(|(.., it)| self.sessions.is_live(it))
+            };
             match span {
-                _ if split.unheard().is_empty() || probe::planted(Bug::IgnoreEarlyGrants) => false,
+                _ if probe::planted(Bug::IgnoreEarlyGrants) => false,
                 Span::Names(range @ NameRange { start: name, .. }) if range.is_single() => {
                     name.is_entry() && !exists(name) && !is_held(name)
                 }
-                Span::Names(_) => true,
-                // That has every writer in its way already.
-                Span::Whole => false,
+                Span::Names(_) | Span::Whole => true,
             }
         };
-        let unheard = self.split(dir).filter(may_be_taken).into_iter().flat_map(Split::unheard);
-        unheard.copied().filter(move |&id| self.sessions.is_live(id))
+        let is_any_unheard = !tickets.unheard.is_empty() || split.is_some_and(|it| !it.unheard().is_empty());
+        let unheard = (is_any_unheard && may_be_taken()).then(|| writers.chain(tickets.unheard_in(dir)));
+        unheard.into_iter().flatten().filter(move |&id| self.sessions.is_live(id))
+    }
+
+    /// Whether one who had a ticket under a former leader may write names in `dir` that the log lacks.
+    pub(crate) fn has_unheard_tickets(self, dir: Ino) -> bool {
+        self.rights.tickets.unheard_in(dir).any(|id| self.sessions.is_live(id))
+    }
+
+    /// Whether names in `dir` are held for writing, or may be.
+    pub(crate) fn may_have_name_writers(self, dir: Ino) -> bool {
+        self.of_names(dir, Mode::Write).next().is_some() || self.has_unheard_tickets(dir)
     }
 
     pub(crate) fn is_held(self, ino: Ino) -> bool {
@@ -251,6 +266,7 @@ impl Rights {
 
     /// The session has restated its early grants to the present leader.
     pub(super) fn on_heard(&mut self, session: SessionId, dir: Ino) {
+        self.tickets.on_heard(session, dir);
         self.edit_split(session, dir, |split| split.on_heard(session));
     }
 
@@ -266,6 +282,7 @@ impl Rights {
 
     pub(super) fn drop_session(&mut self, session: SessionId) {
         self.name_rights.remove(&session);
+        self.tickets.drop_session(session);
     }
 
     /// One step of the slow sweep that frees what ended sessions left on inodes that nobody asks about.

@@ -20,6 +20,7 @@ use super::loans::Loans;
 use super::readers::Page;
 use super::residents::Pack;
 use super::split::Split;
+use super::tickets::{Held, Unheard};
 use crate::confirmed::ConfirmedPacks;
 use crate::entry::Basis;
 
@@ -72,6 +73,8 @@ enum Item<'a> {
     Loans(Cow<'a, Loans>),
     Bundles(Head),
     Bundled(PackId, Arc<BundledPack>),
+    Tickets(SessionId, Cow<'a, Held>),
+    UnheardTickets(Unheard),
     /// For `make test-upgrade`. It must stay last.
     #[cfg(feature = "next-format")]
     Next(u64),
@@ -248,6 +251,10 @@ impl Snapshot {
                     (Item::Watch(ino, session), Some(state)) => state.pins.set_watch(ino, session, true),
                     (Item::Unrepaired(era), Some(state)) => state.unrepaired = Some(era),
                     (Item::Loans(loans), Some(state)) => state.loans = loans.into_owned(),
+                    (Item::Tickets(id, held), Some(state)) => {
+                        state.rights.tickets.restore(id, held.into_owned())
+                    }
+                    (Item::UnheardTickets(all), Some(state)) => state.rights.tickets.unheard = all,
                     (Item::Away(id), Some(state)) => drop(state.away.insert(id)),
                     (Item::Growth(growth), Some(state)) => state.growth = Some(growth),
                     (Item::Revoked(who), Some(state)) => drop(state.revoked.insert(who)),
@@ -304,6 +311,10 @@ impl Snapshot {
             .chain(bundles.iter().map(|(id, pack)| Item::Bundled(id, Arc::clone(pack))))
             .chain(self.0.pins.watches().map(|(ino, session)| Item::Watch(ino, session)))
             .chain(self.0.away.iter().copied().map(Item::Away))
+            .chain(rights.tickets.all().map(|(id, held)| Item::Tickets(id, Cow::Borrowed(held))))
+            .chain(
+                Some(&rights.tickets.unheard).filter(|it| !it.is_empty()).cloned().map(Item::UnheardTickets),
+            )
             .chain(self.0.openings.iter().map(|(key, session)| Item::Opening(key, session)))
             .chain((!self.0.loans.is_unused()).then_some(Item::Loans(Cow::Borrowed(&self.0.loans))))
             .chain(self.0.growth.clone().map(Item::Growth))

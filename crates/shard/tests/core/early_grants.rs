@@ -1,8 +1,8 @@
 //! Free names that are granted from memory, while the verdict on another client's batch is not in the log.
 
 use deputy_proto::{
-    Answer, Change, Handback, Ino, Intent, Kind, Mode, NameRange, Principal, Record, Removal, Reply, Request,
-    Seq, Span, Target, Timestamp,
+    Answer, Change, Handback, Ino, Intent, Kind, NameRange, Principal, Record, Removal, Reply, Request, Seq,
+    Span, Target, Timestamp,
 };
 use deputy_shard::ConnId;
 

@@ -202,6 +202,8 @@ impl World {
             part_bytes: self.settings.policy.part_bytes,
             unread_bytes: self.settings.policy.unread_bytes,
             crowd: self.settings.policy.crowd,
+            writers_for_tickets: self.settings.policy.writers_for_tickets,
+            ticket_lifetime: self.settings.policy.ticket_lifetime,
             started: clock.wall(self.now()),
             ..policy
         };

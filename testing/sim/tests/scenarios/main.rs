@@ -51,6 +51,7 @@ mod small_writes;
 mod space;
 mod spreading;
 mod stored_once;
+mod tickets;
 mod transactions;
 mod upgrades;
 mod waits;
