@@ -46,6 +46,15 @@ pub(crate) struct Second {
     /// The same for their syncs, by stage.
     #[serde(default)]
     pub(crate) sync_waits: SyncWaits,
+    /// How many waits for a shared name have ended, and how long they took together.
+    #[serde(default)]
+    pub(crate) shared_names: (u64, Duration),
+}
+
+impl Second {
+    pub(crate) fn add_shared_names(&mut self, (count, time): (u64, Duration)) {
+        self.shared_names = (self.shared_names.0 + count, self.shared_names.1 + time);
+    }
 }
 
 pub(crate) type WriteWaits = [Duration; WriteWait::ALL.len()];
@@ -98,6 +107,7 @@ impl Tally {
             let ours = self.second(Duration::from_secs(index as u64));
             ours.committed_changes += theirs.committed_changes;
             ours.syncs.merge(&theirs.syncs);
+            ours.add_shared_names(theirs.shared_names);
             add_waits(&mut ours.write_waits, theirs.write_waits);
             add_waits(&mut ours.sync_waits, theirs.sync_waits);
         }

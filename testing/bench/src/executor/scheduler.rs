@@ -139,6 +139,9 @@ impl Scheduler {
         let Some((since, wait)) = self.state(client).waiting_since.take() else { return false };
         *self.state(client).waited.entry(wait).or_default() += now.since(since);
         self.tally.waits.entry(wait).or_default().record(now.since(since));
+        if wait == Wait::SharedName {
+            self.tally.second(now.since(self.start)).add_shared_names((1, now.since(since)));
+        }
         true
     }
 
