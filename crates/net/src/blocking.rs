@@ -54,6 +54,12 @@ impl BlockingLink {
         self.drain()
     }
 
+    /// Never waits. If it returns false, the next `send_all` writes the rest, or meets the same error.
+    pub fn try_send_all(&mut self, frames: Outbox) -> bool {
+        self.link.send_all(frames);
+        self.link.flush().unwrap_or(false)
+    }
+
     /// The next message, which must come within `timeout`.
     pub fn receive<T: DeserializeOwned>(&mut self, limit: usize, timeout: Duration) -> Result<T, LinkError> {
         self.receive_with(limit, timeout, parse)

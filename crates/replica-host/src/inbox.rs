@@ -58,6 +58,7 @@ pub(crate) struct Inbox<M: Machine> {
     /// Changes only under the lock on the queues.
     is_full: AtomicBool,
     beat_nanos: AtomicU64,
+    logged_can_wait: AtomicBool,
     pub status: Mutex<Status>,
 }
 
@@ -106,6 +107,7 @@ impl<M: Machine> Inbox<M> {
             arrival: Condvar::new(),
             is_full: AtomicBool::new(false),
             beat_nanos: AtomicU64::new(0),
+            logged_can_wait: AtomicBool::new(false),
             status: Mutex::new(Status { shard, ..Status::default() }),
         }
     }
@@ -170,6 +172,22 @@ impl<M: Machine> Inbox<M> {
     /// For the answers of the disk and the store. There are no more of them than the replica has asked for.
     pub(crate) fn answer(&self, event: Event<M>) {
         self.put(|queues| queues.events.push(event));
+    }
+
+    /// For the answers of the log. Mostly a leader's own sync ends before its followers are heard from, and need not wake it.
+    pub(crate) fn on_logged(&self, id: WriteId) {
+        let mut queues = self.queues.lock();
+        queues.events.push(Event::Logged(id));
+        let wakes = !self.logged_can_wait.load(Ordering::SeqCst);
+        drop(queues);
+        if wakes {
+            self.arrival.notify_one();
+        }
+    }
+
+    /// For the shard's thread, which sees any answer that has come meanwhile when it next calls `take`.
+    pub(crate) fn set_logged_can_wait(&self, can_wait: bool) {
+        self.logged_can_wait.store(can_wait, Ordering::SeqCst);
     }
 
     pub(crate) fn is_full(&self) -> bool {

@@ -11,7 +11,7 @@ use deputy_proto::ShardId;
 use deputy_replica::{LogWrite, Machine};
 
 use crate::disk::{FULL_DISK_PAUSE, Group, Log, LogWriter};
-use crate::inbox::{Event, Inbox};
+use crate::inbox::Inbox;
 
 /// A write, and where to say that it is synced.
 pub(crate) type Request<M> = (ShardId, LogWrite, Arc<Inbox<M>>);
@@ -85,7 +85,7 @@ impl<M: Machine> LogThread<M> {
                 }
             }
             self.log.commit(group).unwrap_or_else(|error| error.stop());
-            written.into_iter().for_each(|(inbox, last)| inbox.answer(Event::Logged(last)));
+            written.into_iter().for_each(|(inbox, last)| inbox.on_logged(last));
             if frees_space {
                 self.trimmed.try_send(()).ok();
             }

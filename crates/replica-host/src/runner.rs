@@ -140,8 +140,14 @@ impl<M: Machine> Runner<M> {
     }
 
     fn dispatch(&mut self, replica: &mut Replica<M>) {
+        // A few clients that wait for each commit gain by whichever follower is quicker that time. A crowd gains by fewer packets.
+        let has_crowd = !self.inbox.beat().is_zero();
+        self.inbox.set_logged_can_wait(replica.can_logged_wait());
         while let Some(action) = replica.poll_action() {
             match action {
+                Action::Send { to, message } if has_crowd && replica.can_wait(to, &message) => {
+                    self.sink.send_at_leisure(to, message)
+                }
                 Action::Send { to, message } => self.sink.send(to, message),
                 Action::Log(write) => self.workers.write(write),
                 Action::Job(job) => self.workers.run(job),

@@ -9,6 +9,10 @@ use deputy_replica::{Machine, PeerMessage};
 pub trait Sink<M: Machine>: Send {
     /// Queues a message for the same shard on another server, or drops it.
     fn send(&mut self, to: ServerId, message: PeerMessage);
+    /// The same, for one that may wait some milliseconds to share a packet. It keeps its place among the others.
+    fn send_at_leisure(&mut self, to: ServerId, message: PeerMessage) {
+        self.send(to, message);
+    }
     fn output(&mut self, output: M::Output);
     /// A round has ended: whatever was queued should leave now.
     fn flush(&mut self);

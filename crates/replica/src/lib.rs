@@ -19,6 +19,7 @@
 //! | `applier` | The state machine, and how far it has applied the log |
 //! | `comparisons` | Whether its state differs from the others' |
 //! | `election`, `leadership` | When to campaign; when to transfer leadership or change the membership |
+//! | `front` | Which followers a commit waits for |
 //! | `referral` | Where a spare sends clients that can't reach the leader |
 //! | `congestion` | Whether a slow link excuses a peer's silence |
 //! | `checkpointing` | When to save a checkpoint and trim the log |
@@ -36,6 +37,7 @@ mod election;
 mod entry;
 mod era;
 mod fetch;
+mod front;
 mod jobs;
 mod leadership;
 mod log;

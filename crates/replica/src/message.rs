@@ -131,13 +131,8 @@ impl PeerMessage {
         matches!(self.body, Body::Replication(Replication::Chunk { .. }))
     }
 
-    /// Whether this carries entries, or says that they have been taken.
-    pub fn is_about_entries(&self) -> bool {
-        use RaftMessage::{Append, AppendAccepted};
-        matches!(
-            self.body,
-            Body::Replication(Replication::Raft { message: Append { .. } | AppendAccepted { .. }, .. })
-        )
+    pub(crate) fn is_append(&self) -> bool {
+        matches!(self.body, Body::Replication(Replication::Raft { message: RaftMessage::Append { .. }, .. }))
     }
 
     /// Roughly the size of the message, for bounding queues.

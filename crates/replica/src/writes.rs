@@ -100,6 +100,10 @@ impl Writes {
         self.unsynced.is_empty()
     }
 
+    pub(crate) fn holds_messages(&self) -> bool {
+        self.unsynced.iter().any(|write| !write.held.is_empty())
+    }
+
     pub(crate) fn is_vote_unsynced(&self) -> bool {
         self.unsynced.iter().any(|write| write.changes_vote)
     }

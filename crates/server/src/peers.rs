@@ -4,7 +4,6 @@
 //! for everything else, so that no heartbeat waits behind a checkpoint. Each link has a [`Sender`], with its own thread.
 //! A sender keeps order, but drops what it cannot send; Raft and the shards' notes both repeat themselves.
 
-mod beat;
 mod frame;
 mod sender;
 
@@ -14,16 +13,15 @@ use std::sync::{Arc, RwLock};
 use deputy_net::{Addresses, Credentials, Roster};
 use deputy_proto::{ServerId, ShardId};
 
-use self::beat::BusyLinks;
 pub(crate) use self::frame::PeerFrame;
 use self::sender::Sender;
+pub(crate) use self::sender::Urgency;
 use crate::capacity::Report;
 use crate::counters::Counters;
 
 pub(crate) struct Peers {
     credentials: Credentials,
     counters: Arc<Counters>,
-    busy_links: BusyLinks,
     senders: RwLock<BTreeMap<ServerId, Senders>>,
 }
 
@@ -35,12 +33,7 @@ struct Senders {
 
 impl Peers {
     pub(crate) fn new(credentials: Credentials, counters: Arc<Counters>) -> Arc<Peers> {
-        Arc::new(Peers {
-            credentials,
-            counters,
-            busy_links: BusyLinks::default(),
-            senders: RwLock::default(),
-        })
+        Arc::new(Peers { credentials, counters, senders: RwLock::default() })
     }
 
     /// Keeps links to exactly these servers, and tells them `roster` now and whenever a link is made.
@@ -48,9 +41,7 @@ impl Peers {
         let mut senders = self.senders.write().unwrap();
         senders.retain(|peer, senders| addresses.get(peer) == Some(&senders.address));
         for (&peer, address) in addresses {
-            let sender = |name| {
-                Sender::start(name, peer, address, &self.credentials, &self.counters, &self.busy_links)
-            };
+            let sender = |name| Sender::start(name, peer, address, &self.credentials, &self.counters);
             let senders = senders.entry(peer).or_insert_with(|| Senders {
                 address: address.clone(),
                 urgent: sender("to"),
@@ -75,16 +66,25 @@ impl Peers {
 
     pub(crate) fn send_census(&self, shard: ShardId, census: &bytes::Bytes, may_relay: bool) {
         for senders in self.senders.read().unwrap().values() {
-            senders.bulk.send([PeerFrame::Census { shard, census: census.clone(), may_relay }].into_iter());
+            senders.bulk.send(
+                [PeerFrame::Census { shard, census: census.clone(), may_relay }]
+                    .into_iter()
+                    .map(|it| (it, Urgency::Now)),
+            );
         }
     }
 
     /// Takes all of `frames`, and never waits for the network.
     pub(crate) fn send(&self, frames: &mut Vec<(ServerId, PeerFrame)>) {
+        self.send_each(&mut frames.drain(..).map(|(to, frame)| (to, frame, Urgency::Now)).collect());
+    }
+
+    /// The same for frames of any urgency.
+    pub(crate) fn send_each(&self, frames: &mut Vec<(ServerId, PeerFrame, Urgency)>) {
         for (&peer, senders) in self.senders.read().unwrap().iter() {
             for (sender, bulk) in [(&senders.urgent, false), (&senders.bulk, true)] {
-                let mine = frames.extract_if(.., |(to, frame)| *to == peer && frame.is_bulk() == bulk);
-                sender.send(mine.map(|(_, frame)| frame));
+                let mine = frames.extract_if(.., |(to, frame, _)| *to == peer && frame.is_bulk() == bulk);
+                sender.send(mine.map(|(_, frame, urgency)| (frame, urgency)));
             }
         }
         frames.clear();

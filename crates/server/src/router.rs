@@ -14,7 +14,7 @@ use tracing::{debug, error, warn};
 
 use crate::index_thread::IndexHandle;
 use crate::mailboxes::{Mail, Mailboxes, Replies};
-use crate::peers::{PeerFrame, Peers};
+use crate::peers::{PeerFrame, Peers, Urgency};
 use crate::replicas::Replicas;
 use crate::waits::Waits;
 
@@ -30,7 +30,7 @@ pub(crate) struct Router {
     tester: StoreTester,
     sharer: Sharer,
     replies: Replies,
-    frames: Vec<(ServerId, PeerFrame)>,
+    frames: Vec<(ServerId, PeerFrame, Urgency)>,
     note_routes: NoteRoutes,
     /// What the home was last told of this shard, and when.
     lead: (Option<Lead>, Instant),
@@ -69,7 +69,11 @@ impl Router {
         for server in self.note_routes.choose(&note, sibling.and_then(Handle::leader), &self.peers.ids()) {
             let note = note.clone();
             if server != self.server {
-                self.frames.push((server, PeerFrame::Note { from, to, note, hops: Shard::NOTE_HOPS }));
+                self.frames.push((
+                    server,
+                    PeerFrame::Note { from, to, note, hops: Shard::NOTE_HOPS },
+                    Urgency::Now,
+                ));
             } else if let Some(sibling) = sibling {
                 self.index.deliver(sibling, (from, to), note, 0);
             }
@@ -97,7 +101,11 @@ impl Router {
 
 impl Sink<Shard> for Router {
     fn send(&mut self, to: ServerId, message: PeerMessage) {
-        self.frames.push((to, PeerFrame::Replica(self.shard, message)));
+        self.frames.push((to, PeerFrame::Replica(self.shard, message), Urgency::Now));
+    }
+
+    fn send_at_leisure(&mut self, to: ServerId, message: PeerMessage) {
+        self.frames.push((to, PeerFrame::Replica(self.shard, message), Urgency::Soon));
     }
 
     fn output(&mut self, output: Output) {
@@ -105,7 +113,7 @@ impl Sink<Shard> for Router {
             Output::Reply { conn, reply } => self.replies.push(conn, self.shard, reply),
             Output::Note { to, note } => self.send_note(to, note),
             Output::Relay { to, from, note, hops } => {
-                self.frames.push((to, PeerFrame::Note { from, to: self.shard, note, hops }))
+                self.frames.push((to, PeerFrame::Note { from, to: self.shard, note, hops }, Urgency::Now))
             }
             Output::TestStore(test) => self.tester.test(
                 test.bytes,
@@ -161,7 +169,7 @@ impl Sink<Shard> for Router {
 
     fn flush(&mut self) {
         if !self.frames.is_empty() {
-            self.peers.send(&mut self.frames);
+            self.peers.send_each(&mut self.frames);
         }
         self.replies.flush();
     }

@@ -48,10 +48,6 @@ impl PeerFrame {
             || matches!(self, PeerFrame::Census { .. })
     }
 
-    pub(super) fn is_about_entries(&self) -> bool {
-        matches!(self, PeerFrame::Replica(_, message) if message.is_about_entries())
-    }
-
     pub(super) fn approximate_bytes(&self) -> usize {
         size_of::<PeerFrame>()
             + match self {

@@ -1,16 +1,18 @@
-//! One outgoing connection to another server: a bounded queue, and a thread that dials, encodes and writes.
+//! One outgoing connection to another server: a bounded queue, and a thread that dials and waits for the socket.
+//!
+//! Waking that thread would cost as much as a small write. So whoever queues a few frames writes them itself, if the connection is
+//! free, and leaves to the thread only what the socket does not take at once.
 
 use std::mem;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, Condvar, Mutex};
+use std::sync::{Arc, Condvar, Mutex, MutexGuard};
 use std::thread;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use deputy_net::{BlockingLink, Credentials, LinkError, Outbox, Purpose, Roster};
 use deputy_proto::{Refusal, ServerId, Stamp};
 use tracing::{info, warn};
 
-use super::beat::{Beat, BusyLinks};
 use super::frame::PeerFrame;
 use crate::capacity::Report;
 use crate::counters::Counters;
@@ -19,11 +21,22 @@ use crate::counters::Counters;
 const MAX_QUEUED_BYTES: usize = 256 << 20;
 /// About this much is encoded at a time, so that a backlog is not in memory twice.
 const WRITE_BYTES: usize = 1 << 20;
+/// More than this is left to the thread, so that no shard spends its time on encrypting.
+const SMALL_BYTES: usize = 32 << 10;
+/// How long frames that are not urgent gather. That is also the most that a commit loses when its quicker follower falls silent.
+const PAUSE: Duration = Duration::from_millis(16);
 const DIAL_PATIENCE: Duration = Duration::from_secs(3);
 const REDIAL_INTERVAL: Duration = Duration::from_millis(50);
 /// A server that answers and says no will say so again.
 const REFUSED_REDIAL_INTERVAL: Duration = Duration::from_millis(500);
 const IDLE_INTERVAL: Duration = Duration::from_millis(500);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Urgency {
+    Now,
+    /// It leaves with the next urgent frame, or after a pause at the latest.
+    Soon,
+}
 
 /// The thread ends soon after this is dropped.
 pub(super) struct Sender(Arc<Queue>);
@@ -32,7 +45,6 @@ struct Queue {
     state: Mutex<State>,
     changed: Condvar,
     counters: Arc<Counters>,
-    busy_links: BusyLinks,
 }
 
 #[derive(Default)]
@@ -44,6 +56,13 @@ struct State {
     stamp: Option<Stamp>,
     report: Option<Report>,
     is_connected: bool,
+    /// The connection, while nobody is writing to it.
+    link: Option<BlockingLink>,
+    /// The thread is to write as soon as it can have the connection, and nobody else may until then.
+    is_due: bool,
+    /// The thread writes after each `PAUSE`, for as long as frames that can wait keep coming.
+    is_pacing: bool,
+    has_had_patient_frames: bool,
     closed: bool,
 }
 
@@ -54,14 +73,9 @@ impl Sender {
         address: &str,
         credentials: &Credentials,
         counters: &Arc<Counters>,
-        busy_links: &BusyLinks,
     ) -> Sender {
-        let queue = Arc::new(Queue {
-            state: Mutex::default(),
-            changed: Condvar::new(),
-            counters: counters.clone(),
-            busy_links: busy_links.clone(),
-        });
+        let queue =
+            Arc::new(Queue { state: Mutex::default(), changed: Condvar::new(), counters: counters.clone() });
         let (own, address, credentials) = (queue.clone(), address.to_owned(), credentials.clone());
         thread::Builder::new()
             .name(format!("{name}-{peer}"))
@@ -70,13 +84,16 @@ impl Sender {
         Sender(queue)
     }
 
-    pub(super) fn send(&self, frames: impl Iterator<Item = PeerFrame>) {
+    pub(super) fn send(&self, frames: impl Iterator<Item = (PeerFrame, Urgency)>) {
         let mut frames = frames.peekable();
         if frames.peek().is_none() {
             return;
         }
         let mut state = self.0.state.lock().unwrap();
-        for frame in frames {
+        let mut is_urgent = false;
+        for (frame, urgency) in frames {
+            is_urgent |= urgency == Urgency::Now;
+            state.has_had_patient_frames |= urgency == Urgency::Soon;
             if let PeerFrame::Stamp(stamp) = frame {
                 state.stamp = Some(stamp);
             }
@@ -87,8 +104,11 @@ impl Sender {
                 self.0.counters.dropped_peer_messages.fetch_add(1, Relaxed);
             }
         }
-        drop(state);
-        self.0.changed.notify_one();
+        if state.bytes > SMALL_BYTES || !is_urgent && !state.is_pacing {
+            self.0.call_thread(state);
+        } else if is_urgent {
+            self.0.write_without_waiting(state);
+        }
     }
 
     pub(super) fn is_connected(&self) -> bool {
@@ -98,24 +118,50 @@ impl Sender {
     /// The latest is also the first frame on each new connection, since a server that has restarted knows none.
     pub(super) fn report(&self, report: Report) {
         self.0.state.lock().unwrap().report = Some(report);
-        self.send([PeerFrame::Capacity(report)].into_iter());
+        self.send([(PeerFrame::Capacity(report), Urgency::Now)].into_iter());
     }
 
     /// Unlike a frame, this is never dropped: it is sent again on each new connection.
     pub(super) fn announce(&self, roster: &Roster) {
-        self.0.state.lock().unwrap().roster = roster.clone();
-        self.0.changed.notify_one();
+        let mut state = self.0.state.lock().unwrap();
+        state.roster = roster.clone();
+        self.0.call_thread(state);
     }
 }
 
 impl Drop for Sender {
     fn drop(&mut self) {
-        self.0.state.lock().unwrap().closed = true;
-        self.0.changed.notify_one();
+        let mut state = self.0.state.lock().unwrap();
+        state.closed = true;
+        self.0.call_thread(state);
     }
 }
 
 impl Queue {
+    fn call_thread(&self, mut state: MutexGuard<State>) {
+        let was_due = mem::replace(&mut state.is_due, true);
+        drop(state);
+        if !was_due {
+            self.changed.notify_one();
+        }
+    }
+
+    fn write_without_waiting(&self, mut state: MutexGuard<State>) {
+        let is_free = !state.is_due;
+        let Some(mut link) = state.link.take_if(|_| is_free) else { return self.call_thread(state) };
+        let (frames, mut outbox) = (state.take_frames(), Outbox::default());
+        drop(state);
+        frames.iter().for_each(|frame| outbox.push(frame));
+        let is_written = link.try_send_all(outbox);
+        let mut state = self.state.lock().unwrap();
+        state.link = Some(link);
+        state.is_due |= !is_written;
+        if state.is_due {
+            drop(state);
+            self.changed.notify_one();
+        }
+    }
+
     fn run(&self, peer: ServerId, address: &str, credentials: &Credentials) {
         let mut last_complaint = None;
         while !self.state.lock().unwrap().closed {
@@ -162,27 +208,17 @@ impl Queue {
     fn pump(&self, mut link: BlockingLink) -> Result<(), LinkError> {
         let (mut announced, report) = (Roster::default(), self.state.lock().unwrap().report);
         report.map_or(Ok(()), |report| link.send(&PeerFrame::Capacity(report)))?;
-        let mut beat = Beat::new(&self.busy_links, Instant::now());
-        loop {
-            let has_news =
-                |state: &State, announced: &Roster| state.roster.generation > 0 && state.roster != *announced;
-            let is_idle =
-                |state: &mut State| state.frames.is_empty() && !state.closed && !has_news(state, &announced);
-            let state = self.state.lock().unwrap();
-            let (mut state, _) = self.changed.wait_timeout_while(state, IDLE_INTERVAL, is_idle).unwrap();
-            if state.closed {
-                return Ok(());
-            }
+        let mut state = self.state.lock().unwrap();
+        while !state.closed {
             let mut outbox = Outbox::default();
-            if has_news(&state, &announced) {
+            if state.roster.generation > 0 && state.roster != announced {
                 announced = state.roster.clone();
                 outbox.push(&PeerFrame::Roster(announced.clone()));
             }
             let frames = state.take_frames();
+            (state.is_due, state.is_pacing) = (false, mem::take(&mut state.has_had_patient_frames));
             drop(state);
 
-            let next_write =
-                beat.on_write(Instant::now(), frames.iter().filter(|it| it.is_about_entries()).count());
             for frame in frames {
                 outbox.push(&frame);
                 if outbox.len() >= WRITE_BYTES {
@@ -192,8 +228,16 @@ impl Queue {
             link.send_all(outbox)?;
             link.keep_alive()?;
             self.counters.peer_traffic.add(link.take_traffic());
-            thread::sleep(next_write.saturating_duration_since(Instant::now()));
+
+            state = self.state.lock().unwrap();
+            state.link = Some(link);
+            let pause = if state.is_pacing { PAUSE } else { IDLE_INTERVAL };
+            state = self.changed.wait_timeout_while(state, pause, |it| !it.is_due).unwrap().0;
+            state.is_due = true;
+            state = self.changed.wait_while(state, |it| it.link.is_none()).unwrap();
+            link = state.link.take().expect("it has been waited for");
         }
+        Ok(())
     }
 }
 
