@@ -12,6 +12,7 @@ use serde::de::DeserializeOwned;
 
 use crate::addresses::resolve;
 use crate::heartbeat::TICK_INTERVAL;
+use crate::retransmission::{Delivery, TcpInfo};
 use crate::{
     Credentials, GreetingReply, Link, LinkError, MAX_GREETING_BYTES, Outbox, Purpose, Scratch, Traffic,
 };
@@ -119,6 +120,11 @@ impl BlockingLink {
         self.link.assume_readable();
         self.skip_heartbeats()?;
         self.tick_if_due()
+    }
+
+    /// Whether TCP has had to send something again, and has heard nothing since.
+    pub fn is_losing_packets(&self) -> bool {
+        TcpInfo::of(self.as_fd()).delivery != Delivery::Working
     }
 
     /// The bytes moved since the last call.

@@ -95,6 +95,11 @@ impl Peers {
         self.senders.read().unwrap().iter().map(|(&peer, it)| (peer, it.urgent.is_connected())).collect()
     }
 
+    /// Whether the link to `peer` is up, and its packets were getting through when it was last written to.
+    pub(crate) fn is_sound(&self, peer: ServerId) -> bool {
+        self.senders.read().unwrap().get(&peer).is_some_and(|it| it.urgent.is_sound())
+    }
+
     pub(crate) fn ids(&self) -> Vec<ServerId> {
         self.senders.read().unwrap().keys().copied().collect()
     }

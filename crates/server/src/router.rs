@@ -66,7 +66,9 @@ impl Router {
 
     fn send_note(&mut self, to: ShardId, note: Note) {
         let (from, sibling) = (self.shard, self.siblings.get(usize::from(to.0)));
-        for server in self.note_routes.choose(&note, sibling.and_then(Handle::leader), &self.peers.ids()) {
+        let leader = sibling.and_then(Handle::leader);
+        let link = (leader, leader.is_some_and(|leader| self.peers.is_sound(leader)));
+        for server in self.note_routes.choose((to, &note), link, &self.peers.ids()) {
             let note = note.clone();
             if server != self.server {
                 self.frames.push((

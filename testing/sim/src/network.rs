@@ -228,6 +228,12 @@ impl Network {
         self.is_cut(pipe) || self.is_cut(pipe.reverse())
     }
 
+    /// Whether the connection that `from` makes to `to` gets its packets through. A real server takes a moment to notice that it does not.
+    pub(crate) fn is_sound(&self, from: ServerId, to: ServerId) -> bool {
+        let is_cut = |from: ServerId, to: ServerId| self.cuts.contains(&(from.into(), to.into()));
+        !self.firewalls.contains(&(from, to)) && !is_cut(from, to) && !is_cut(to, from)
+    }
+
     /// Whether the dialler still uses `id`, and has heard nothing since it began to lose packets at that time.
     pub(crate) fn is_unheard(&self, id: PipeId, since: Time) -> bool {
         self.pipes[id.0].lost_since == Some(since) && self.dialled.get(&self.ends(id)) == Some(&id)

@@ -56,6 +56,7 @@ struct State {
     stamp: Option<Stamp>,
     report: Option<Report>,
     is_connected: bool,
+    is_losing_packets: bool,
     /// The connection, while nobody is writing to it.
     link: Option<BlockingLink>,
     /// The thread is to write as soon as it can have the connection, and nobody else may until then.
@@ -115,6 +116,11 @@ impl Sender {
         self.0.state.lock().unwrap().is_connected
     }
 
+    pub(super) fn is_sound(&self) -> bool {
+        let state = self.0.state.lock().unwrap();
+        state.is_connected && !state.is_losing_packets
+    }
+
     /// The latest is also the first frame on each new connection, since a server that has restarted knows none.
     pub(super) fn report(&self, report: Report) {
         self.0.state.lock().unwrap().report = Some(report);
@@ -153,13 +159,19 @@ impl Queue {
         drop(state);
         frames.iter().for_each(|frame| outbox.push(frame));
         let is_written = link.try_send_all(outbox);
-        let mut state = self.state.lock().unwrap();
-        state.link = Some(link);
+        let mut state = self.put_back(link);
         state.is_due |= !is_written;
         if state.is_due {
             drop(state);
             self.changed.notify_one();
         }
+    }
+
+    fn put_back(&self, link: BlockingLink) -> MutexGuard<'_, State> {
+        let is_losing_packets = link.is_losing_packets();
+        let mut state = self.state.lock().unwrap();
+        (state.link, state.is_losing_packets) = (Some(link), is_losing_packets);
+        state
     }
 
     fn run(&self, peer: ServerId, address: &str, credentials: &Credentials) {
@@ -229,8 +241,7 @@ impl Queue {
             link.keep_alive()?;
             self.counters.peer_traffic.add(link.take_traffic());
 
-            state = self.state.lock().unwrap();
-            state.link = Some(link);
+            state = self.put_back(link);
             let pause = if state.is_pacing { PAUSE } else { IDLE_INTERVAL };
             state = self.changed.wait_timeout_while(state, pause, |it| !it.is_due).unwrap().0;
             state.is_due = true;

@@ -761,7 +761,8 @@ impl World {
                 trace!(self, "{shard}@{server} -> {to} {note:?}");
                 let others = Vec::from_iter(self.servers().into_iter().filter(|&peer| peer != server));
                 let leader = self.replica(server, to).and_then(|replica| replica.status().leader);
-                for peer in self.hosted(server, shard).note_routes.choose(&note, leader, &others) {
+                let link = (leader, leader.is_some_and(|leader| self.network.is_sound(server, leader)));
+                for peer in self.hosted(server, shard).note_routes.choose((to, &note), link, &others) {
                     let hops = if peer == server { 0 } else { Shard::NOTE_HOPS };
                     self.send_to_peer(
                         server,
