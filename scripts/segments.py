@@ -1,19 +1,15 @@
-"""Counts the TCP segments that servers take, by the kind of connection. It needs `ss`."""
+"""Counts the TCP segments that servers take, from mounts and from servers. It needs `ss`."""
 
 import re
 import subprocess
 from collections import Counter
 from typing import NamedTuple
 
-# The answering end of a connection that carries only Raft's messages sends less than this share of the bytes.
-ONE_WAY = 0.02
-
 
 class Socket(NamedTuple):
     pid: int
     data_in: int
     acks_in: int
-    bytes_in: int
 
 
 Sockets = dict[tuple[str, str], Socket]
@@ -27,7 +23,7 @@ def sockets() -> Sockets:
         numbers = Counter({name: int(it) for name, it in re.findall(r"(\w+)[:=](\d+)", head + info)})
         own, other = head.split()[3:5]
         data = numbers["data_segs_in"]
-        found[own, other] = Socket(numbers["pid"], data, numbers["segs_in"] - data, numbers["bytes_received"])
+        found[own, other] = Socket(numbers["pid"], data, numbers["segs_in"] - data)
     return found
 
 
@@ -37,8 +33,7 @@ def count(before: Sockets, after: Sockets, servers: set[int]) -> Counter[str]:
         old, far_end = before.get((own, other)), after.get((other, own))
         if new.pid not in servers or old is None or far_end is None:
             continue
-        less, more = sorted([new.bytes_in, far_end.bytes_in])
-        kind = "mounts" if far_end.pid not in servers else "peers" if less < ONE_WAY * more else "trunks"
+        kind = "servers" if far_end.pid in servers else "mounts"
         counts[f"{kind}_data"] += new.data_in - old.data_in
         counts[f"{kind}_acks"] += new.acks_in - old.acks_in
     return counts

@@ -1,24 +1,29 @@
 //! A link for a thread that has nothing else to do. While it waits, it sends heartbeats and watches for the other end's.
 
 use std::os::fd::{AsFd, BorrowedFd};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 use std::{io, mem};
 
 use deputy_proto::{Refusal, ServerId, decode};
-use rustix::event::{PollFd, PollFlags, Timespec, poll};
-use rustix::io::Errno;
+use mio::net::TcpStream;
+use rustix::event::PollFlags;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::addresses::resolve;
 use crate::heartbeat::TICK_INTERVAL;
-use crate::retransmission::{Delivery, TcpInfo};
+use crate::link::await_socket;
+use crate::retransmission::delay_acks;
 use crate::{
-    Credentials, GreetingReply, Link, LinkError, MAX_GREETING_BYTES, Outbox, Purpose, Scratch, Traffic,
+    Credentials, GreetingReply, Link, LinkError, LinkWriter, MAX_GREETING_BYTES, Outbox, Purpose, Scratch,
+    Traffic,
 };
 
 pub struct BlockingLink {
-    link: Link,
+    link: Arc<Mutex<Link>>,
+    socket: Arc<TcpStream>,
+    peers_format: Option<u16>,
     scratch: Scratch,
     next_tick: Instant,
     /// Spent waiting for more of a message that had begun, where more did come.
@@ -28,7 +33,15 @@ pub struct BlockingLink {
 impl BlockingLink {
     pub fn new(link: Link) -> BlockingLink {
         let next_tick = Instant::now() + TICK_INTERVAL;
-        BlockingLink { link, scratch: Scratch::default(), next_tick, transit: Duration::ZERO }
+        let (socket, link) = (link.socket(), Arc::new(Mutex::new(link)));
+        BlockingLink {
+            link,
+            socket,
+            peers_format: None,
+            scratch: Scratch::default(),
+            next_tick,
+            transit: Duration::ZERO,
+        }
     }
 
     /// Connects to `server` at `host:port`, and waits for its reply.
@@ -40,25 +53,34 @@ impl BlockingLink {
         timeout: Duration,
     ) -> Result<BlockingLink, LinkError> {
         let mut link = BlockingLink::new(Link::dial(credentials, server, resolve(address)?, purpose)?);
-        link.receive_with(MAX_GREETING_BYTES, timeout, GreetingReply::read)?;
+        link.peers_format =
+            Some(link.receive_with(MAX_GREETING_BYTES, timeout, GreetingReply::read_format)?);
         Ok(link)
     }
 
     pub fn send<T: Serialize + ?Sized>(&mut self, message: &T) -> Result<(), LinkError> {
-        self.link.send(message);
+        self.link().send(message);
         self.drain()
     }
 
     /// Returns once the socket has taken all of `frames`.
     pub fn send_all(&mut self, frames: Outbox) -> Result<(), LinkError> {
-        self.link.send_all(frames);
+        self.link().send_all(frames);
         self.drain()
     }
 
-    /// Never waits. If it returns false, the next `send_all` writes the rest, or meets the same error.
-    pub fn try_send_all(&mut self, frames: Outbox) -> bool {
-        self.link.send_all(frames);
-        self.link.flush().unwrap_or(false)
+    /// For other threads.
+    pub fn writer(&self) -> LinkWriter {
+        LinkWriter(Arc::downgrade(&self.link))
+    }
+
+    /// The number of the newest format of the server that was dialled.
+    pub fn peers_format(&self) -> Option<u16> {
+        self.peers_format
+    }
+
+    fn link(&self) -> MutexGuard<'_, Link> {
+        self.link.lock().unwrap()
     }
 
     /// The next message, which must come within `timeout`.
@@ -89,14 +111,14 @@ impl BlockingLink {
         let (deadline, mut waited) = (Instant::now() + timeout, Duration::ZERO);
         loop {
             self.tick_if_due()?;
-            if let Some(frame) = self.link.next_frame(limit)? {
+            if let Some(frame) = self.link().next_frame(limit)? {
                 return Ok(Some(parse(frame)?));
             }
-            if self.link.is_readable() {
+            if self.link().is_readable() {
                 // On a link that carries data one way, the kernel would answer each read with a packet. It soon forgets this.
-                rustix::net::sockopt::set_tcp_quickack(&self.link, false).map_err(io::Error::from)?;
+                delay_acks(self.as_fd(), true);
             }
-            if self.link.fill(&mut self.scratch)? {
+            if self.fill()? {
                 self.transit += mem::take(&mut waited);
                 continue;
             }
@@ -104,9 +126,9 @@ impl BlockingLink {
             if now >= deadline {
                 return Ok(None);
             }
-            self.link.flush()?;
+            self.link().flush()?;
             self.wait(deadline.min(self.next_tick))?;
-            if self.link.announced_bytes().is_some() {
+            if self.link().announced_bytes().is_some() {
                 waited += now.elapsed();
             }
         }
@@ -117,19 +139,14 @@ impl BlockingLink {
         if Instant::now() < self.next_tick {
             return Ok(());
         }
-        self.link.assume_readable();
+        self.link().assume_readable();
         self.skip_heartbeats()?;
         self.tick_if_due()
     }
 
-    /// Whether TCP has had to send something again, and has heard nothing since.
-    pub fn is_losing_packets(&self) -> bool {
-        TcpInfo::of(self.as_fd()).delivery != Delivery::Working
-    }
-
     /// The bytes moved since the last call.
     pub fn take_traffic(&mut self) -> Traffic {
-        self.link.take_traffic()
+        self.link().take_traffic()
     }
 
     /// For how long, since the last call, it has waited while messages were arriving. A link that has stopped adds nothing.
@@ -137,8 +154,12 @@ impl BlockingLink {
         mem::take(&mut self.transit)
     }
 
+    fn fill(&mut self) -> Result<bool, LinkError> {
+        self.link.lock().unwrap().fill(&mut self.scratch)
+    }
+
     fn drain(&mut self) -> Result<(), LinkError> {
-        while !self.link.flush()? {
+        while !self.link().flush()? {
             self.wait(self.next_tick)?;
             self.skip_heartbeats()?;
             self.tick_if_due()?;
@@ -148,7 +169,7 @@ impl BlockingLink {
 
     /// Reads up to the start of the next message, and leaves that for `receive`.
     fn skip_heartbeats(&mut self) -> Result<(), LinkError> {
-        while self.link.announced_bytes().is_none() && self.link.fill(&mut self.scratch)? {}
+        while self.link().announced_bytes().is_none() && self.fill()? {}
         Ok(())
     }
 
@@ -158,22 +179,18 @@ impl BlockingLink {
             return Ok(());
         }
         self.next_tick = now + TICK_INTERVAL;
-        self.link.tick()?;
-        self.link.flush().map(drop)
+        self.link().tick()?;
+        self.link().flush().map(drop)
     }
 
     fn wait(&mut self, until: Instant) -> io::Result<()> {
-        let timeout = Timespec::try_from(until.saturating_duration_since(Instant::now())).ok();
-        let mut wanted = PollFlags::empty();
-        wanted.set(PollFlags::IN, !self.link.is_readable());
-        wanted.set(PollFlags::OUT, self.link.wants_write());
-        let mut sockets = [PollFd::new(&self.link, wanted)];
-        match poll(&mut sockets, timeout.as_ref()) {
-            Ok(_) | Err(Errno::INTR) => {}
-            Err(error) => return Err(error.into()),
-        }
-        if !sockets[0].revents().difference(PollFlags::OUT).is_empty() {
-            self.link.assume_readable();
+        let (mut wanted, link) = (PollFlags::empty(), self.link());
+        wanted.set(PollFlags::IN, !link.is_readable());
+        wanted.set(PollFlags::OUT, link.wants_write());
+        drop(link);
+        let ready = await_socket(self.as_fd(), wanted, until.saturating_duration_since(Instant::now()))?;
+        if !ready.difference(PollFlags::OUT).is_empty() {
+            self.link().assume_readable();
         }
         Ok(())
     }
@@ -185,6 +202,6 @@ fn parse<T: DeserializeOwned>(frame: &[u8]) -> Result<T, Refusal> {
 
 impl AsFd for BlockingLink {
     fn as_fd(&self) -> BorrowedFd<'_> {
-        self.link.as_fd()
+        self.socket.as_fd()
     }
 }

@@ -86,6 +86,11 @@ impl GreetingReply {
         // Another version's refusal may be encoded differently, so word it here, as that server would.
         Preface::open(frame)?.map_err(|servers| Refusal::Version { theirs: NEWEST, ours: servers })?
     }
+
+    /// The same, and returns the number of the server's newest format.
+    pub(crate) fn read_format(frame: &[u8]) -> Result<u16, Refusal> {
+        GreetingReply::read(frame).map(|()| u16::from_le_bytes([frame[MAGIC.len()], frame[MAGIC.len() + 1]]))
+    }
 }
 
 #[cfg(test)]

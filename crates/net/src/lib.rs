@@ -21,6 +21,7 @@ mod role;
 mod route_watch;
 mod signatures;
 mod version;
+mod writer;
 
 pub use addresses::{Addresses, Location, Roster, resolve};
 pub use authority::Authority;
@@ -37,3 +38,4 @@ pub use role::Role;
 pub use route_watch::{RouteWatch, Sighting};
 pub use signatures::{SIGNATURE_BYTES, Signature};
 pub use version::Version;
+pub use writer::LinkWriter;

@@ -9,11 +9,15 @@ use std::mem;
 use std::net::{Shutdown, SocketAddr};
 use std::ops::AddAssign;
 use std::os::fd::{AsFd, BorrowedFd};
+use std::sync::Arc;
+use std::time::Duration;
 
 use deputy_proto::{Principal, Refusal, ServerId};
 use mio::event::Event;
 use mio::net::TcpStream;
 use mio::{Interest, Registry, Token};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::io::Errno;
 use rustls::pki_types::ServerName;
 use rustls::{ClientConnection, Connection, ServerConnection};
 use serde::{Deserialize, Serialize};
@@ -68,7 +72,8 @@ impl Default for Scratch {
 }
 
 pub struct Link {
-    socket: TcpStream,
+    /// Shared only with those who wait for it to be ready.
+    socket: Arc<TcpStream>,
     tls: Connection,
     inbox: Inbox,
     outbox: Outbox,
@@ -115,7 +120,7 @@ impl Link {
 
     fn new(socket: TcpStream, tls: Connection) -> Result<Link, LinkError> {
         Ok(Link {
-            socket: tune(socket)?,
+            socket: tune(socket)?.into(),
             tls,
             inbox: Inbox::default(),
             outbox: Outbox::default(),
@@ -129,7 +134,7 @@ impl Link {
 
     /// Only while the old socket is still connecting, and so has carried nothing. The new one must be registered.
     pub(crate) fn replace_socket(&mut self, socket: TcpStream) -> io::Result<()> {
-        self.socket = tune(socket)?;
+        self.socket = tune(socket)?.into();
         Ok(())
     }
 
@@ -141,11 +146,19 @@ impl Link {
     }
 
     pub fn register(&mut self, registry: &Registry, token: Token) -> io::Result<()> {
-        registry.register(&mut self.socket, token, Interest::READABLE | Interest::WRITABLE)
+        registry.register(self.own_socket()?, token, Interest::READABLE | Interest::WRITABLE)
     }
 
     pub fn deregister(&mut self, registry: &Registry) -> io::Result<()> {
-        registry.deregister(&mut self.socket)
+        registry.deregister(self.own_socket()?)
+    }
+
+    fn own_socket(&mut self) -> io::Result<&mut TcpStream> {
+        Arc::get_mut(&mut self.socket).ok_or_else(|| io::Error::other("a thread is waiting for the socket"))
+    }
+
+    pub(crate) fn socket(&self) -> Arc<TcpStream> {
+        self.socket.clone()
     }
 
     /// Who is at the other end, once the handshake has proved it.
@@ -181,7 +194,7 @@ impl Link {
             }
             if let Err(error) = self.tls.process_new_packets() {
                 // The alert tells the other end why, if it can be sent.
-                let _ = self.tls.write_tls(&mut self.socket);
+                let _ = self.tls.write_tls(&mut &*self.socket);
                 return Err(error.into());
             }
             let mut reader = self.tls.reader();
@@ -216,7 +229,7 @@ impl Link {
                 *reads = (*reads + 1) % READS_PER_ACK;
                 delay_acks(self.socket.as_fd(), *reads > 0);
             }
-            match self.socket.read(&mut scratch.0) {
+            match (&*self.socket).read(&mut scratch.0) {
                 Ok(0) => return Err(LinkError::Closed),
                 Ok(len) => {
                     // A short read has emptied the socket; asking again would double the system calls.
@@ -274,7 +287,7 @@ impl Link {
             if !self.tls.wants_write() {
                 return Ok(self.outbox.is_empty());
             }
-            match self.tls.write_tls(&mut self.socket) {
+            match self.tls.write_tls(&mut &*self.socket) {
                 Ok(len) => {
                     self.traffic.sent_bytes += len as u64;
                     self.liveness.sent();
@@ -320,6 +333,19 @@ impl Link {
     /// The bytes moved since the last call.
     pub fn take_traffic(&mut self) -> Traffic {
         mem::take(&mut self.traffic)
+    }
+}
+
+/// Waits until `socket` is ready as `wanted`, or for `timeout`. Returns what it is ready for.
+pub(crate) fn await_socket(
+    socket: BorrowedFd<'_>,
+    wanted: PollFlags,
+    timeout: Duration,
+) -> io::Result<PollFlags> {
+    let mut sockets = [PollFd::new(&socket, wanted)];
+    match poll(&mut sockets, Timespec::try_from(timeout).ok().as_ref()) {
+        Ok(_) | Err(Errno::INTR) => Ok(sockets[0].revents()),
+        Err(error) => Err(error.into()),
     }
 }
 

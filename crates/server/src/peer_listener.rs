@@ -1,6 +1,8 @@
 //! Receiving from another server. It never stops reading, so nothing that clients do can hold up a heartbeat.
 
+use std::sync::Arc;
 use std::time::{Duration, Instant};
+use std::{io, thread};
 
 use deputy_net::{BlockingLink, Link, Role, Roster};
 use deputy_proto::{ServerId, Stamp};
@@ -20,7 +22,24 @@ const CONGESTION_INTERVAL: Duration = Duration::from_millis(200);
 
 /// Reads one link until it ends.
 pub(crate) fn listen(shared: &Shared, peer: ServerId, link: Link, permit: ThreadPermit) {
-    let (mut link, mut since) = (BlockingLink::new(link), Instant::now());
+    read(shared, peer, BlockingLink::new(link));
+    drop(permit);
+    if !shared.thread_limit.has_any(Role::Server(peer)) {
+        shared.shards.iter().for_each(|shard| shard.on_peer_lost(peer));
+    }
+}
+
+/// Has the links that this server offers read. Call it before any is dialled.
+pub(crate) fn listen_to_dialled(shared: &Arc<Shared>) {
+    let weak = Arc::downgrade(shared);
+    shared.peers.read_with(move |peer, link| {
+        let shared = weak.upgrade().ok_or_else(|| io::Error::other("this server has stopped"))?;
+        thread::Builder::new().name(format!("from-{peer}")).spawn(move || read(&shared, peer, link)).map(drop)
+    });
+}
+
+fn read(shared: &Shared, peer: ServerId, mut link: BlockingLink) {
+    let mut since = Instant::now();
     while !shared.is_stopping() && shared.membership.is_peer(peer) {
         let frame = link.try_receive(MAX_FRAME_BYTES);
         shared.counters.peer_traffic.add(link.take_traffic());
@@ -31,7 +50,8 @@ pub(crate) fn listen(shared: &Shared, peer: ServerId, link: Link, permit: Thread
             since = Instant::now();
         }
         match frame {
-            Ok(Some(frame @ PeerFrame::Vouch)) => deliver(shared, peer, frame),
+            Ok(Some(PeerFrame::Offer(nonce))) => shared.peers.on_offer(peer, nonce, link.writer()),
+            Ok(Some(frame @ (PeerFrame::Vouch | PeerFrame::Invitation(_)))) => deliver(shared, peer, frame),
             Ok(Some(frame)) if shared.marks.stamps().may_hear_peers() => deliver(shared, peer, frame),
             Ok(_) => {}
             Err(reason) => {
@@ -39,10 +59,6 @@ pub(crate) fn listen(shared: &Shared, peer: ServerId, link: Link, permit: Thread
                 break;
             }
         }
-    }
-    drop(permit);
-    if !shared.thread_limit.has_any(Role::Server(peer)) {
-        shared.shards.iter().for_each(|shard| shard.on_peer_lost(peer));
     }
 }
 
@@ -88,6 +104,8 @@ fn deliver(shared: &Shared, peer: ServerId, frame: PeerFrame) {
         PeerFrame::Order(shard, order) => crate::balancing::obey(shared, shard, order),
         PeerFrame::Stamp(stamp) => shared.marks.stamps().on_peers(deputy_replica_host::now(), peer, stamp),
         PeerFrame::Bulletin(bulletin) => shared.mailboxes.of_home().post([Mail::Bulletin(peer, bulletin)]),
+        PeerFrame::Invitation(nonce) => shared.peers.on_invitation(peer, nonce),
+        PeerFrame::Offer(_) => {}
         PeerFrame::Endorsed => shared.store.require_endorsements(),
         PeerFrame::Claims(claims) => drop(shared.claims.lock().unwrap().insert(peer, claims)),
         PeerFrame::Vouch => {

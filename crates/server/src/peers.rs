@@ -1,27 +1,30 @@
 //! Sending to other servers.
 //!
-//! Each server dials each other one twice, and only sends on what it dialled: one link for checkpoints and one
-//! for everything else, so that no heartbeat waits behind a checkpoint. Each link has a [`Sender`], with its own thread.
+//! Each server dials each other one twice: one link for checkpoints and one for everything else, so that no heartbeat waits behind a
+//! checkpoint. Each link has a [`Sender`], with its own thread. The server with the lower id offers its second link to the other, which
+//! then leaves its own idle. So answers carry TCP's acknowledgements, which would otherwise be a third of the packets.
 //! A sender keeps order, but drops what it cannot send; Raft and the shards' notes both repeat themselves.
 
 mod frame;
 mod sender;
 
 use std::collections::BTreeMap;
+use std::io;
 use std::sync::{Arc, RwLock};
 
-use deputy_net::{Addresses, Credentials, Roster};
+use deputy_net::{Addresses, BlockingLink, Credentials, LinkWriter, Role, Roster};
 use deputy_proto::{ServerId, ShardId};
 
 pub(crate) use self::frame::PeerFrame;
-use self::sender::Sender;
 pub(crate) use self::sender::Urgency;
+use self::sender::{Reader, Sender, Sharing};
 use crate::capacity::Report;
 use crate::counters::Counters;
 
 pub(crate) struct Peers {
     credentials: Credentials,
     counters: Arc<Counters>,
+    reader: Reader,
     senders: RwLock<BTreeMap<ServerId, Senders>>,
 }
 
@@ -33,7 +36,32 @@ struct Senders {
 
 impl Peers {
     pub(crate) fn new(credentials: Credentials, counters: Arc<Counters>) -> Arc<Peers> {
-        Arc::new(Peers { credentials, counters, senders: RwLock::default() })
+        Arc::new(Peers { credentials, counters, reader: Reader::default(), senders: RwLock::default() })
+    }
+
+    /// `read` starts a thread for each link that this server offers.
+    pub(crate) fn read_with(
+        &self,
+        read: impl Fn(ServerId, BlockingLink) -> io::Result<()> + Send + Sync + 'static,
+    ) {
+        self.reader.get_or_init(|| Box::new(read));
+    }
+
+    pub(crate) fn on_invitation(&self, peer: ServerId, nonce: u64) {
+        self.senders.read().unwrap().get(&peer).into_iter().for_each(|it| it.urgent.on_invitation(nonce));
+    }
+
+    pub(crate) fn on_offer(&self, peer: ServerId, nonce: u64, link: LinkWriter) {
+        if let Some(senders) = self.senders.read().unwrap().get(&peer) {
+            senders.urgent.on_offer(nonce, link);
+        }
+    }
+
+    fn sharing_with(&self, peer: ServerId) -> Sharing {
+        match self.credentials.role() {
+            Role::Server(own) if own < peer => Sharing::Offers(self.reader.clone()),
+            _ => Sharing::Invites,
+        }
     }
 
     /// Keeps links to exactly these servers, and tells them `roster` now and whenever a link is made.
@@ -41,11 +69,13 @@ impl Peers {
         let mut senders = self.senders.write().unwrap();
         senders.retain(|peer, senders| addresses.get(peer) == Some(&senders.address));
         for (&peer, address) in addresses {
-            let sender = |name| Sender::start(name, peer, address, &self.credentials, &self.counters);
+            let sender = |name, sharing| {
+                Sender::start(name, peer, address, &self.credentials, &self.counters, sharing)
+            };
             let senders = senders.entry(peer).or_insert_with(|| Senders {
                 address: address.clone(),
-                urgent: sender("to"),
-                bulk: sender("bulk-to"),
+                urgent: sender("to", self.sharing_with(peer)),
+                bulk: sender("bulk-to", Sharing::Never),
             });
             senders.urgent.announce(roster);
         }

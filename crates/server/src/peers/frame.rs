@@ -40,6 +40,10 @@ pub(crate) enum PeerFrame {
         barred_from: Vec<ShardId>,
         busy_percent: Vec<(ShardId, u8)>,
     },
+    /// The sender would like to use the receiver's connection to it. From format 11 on.
+    Invitation(u64),
+    /// The sender has had that invitation, and reads this connection too. So it is the process at its address, and no copy of that.
+    Offer(u64),
 }
 
 impl PeerFrame {
@@ -65,6 +69,8 @@ impl PeerFrame {
                 | PeerFrame::Claims(_)
                 | PeerFrame::Endorsed
                 | PeerFrame::Bulletin(_)
+                | PeerFrame::Invitation(_)
+                | PeerFrame::Offer(_)
                 | PeerFrame::Vouch => 0,
             }
     }

@@ -3,14 +3,15 @@
 //! Waking that thread would cost as much as a small write. So whoever queues a few frames writes them itself, if the connection is
 //! free, and leaves to the thread only what the socket does not take at once.
 
-use std::mem;
+use std::hash::{BuildHasher, RandomState};
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, Condvar, Mutex, MutexGuard};
+use std::sync::{Arc, Condvar, Mutex, MutexGuard, OnceLock};
 use std::thread;
 use std::time::Duration;
+use std::{io, mem};
 
-use deputy_net::{BlockingLink, Credentials, LinkError, Outbox, Purpose, Roster};
-use deputy_proto::{Refusal, ServerId, Stamp};
+use deputy_net::{BlockingLink, Credentials, LinkError, LinkWriter, Outbox, Purpose, Roster};
+use deputy_proto::{Format, Refusal, ServerId, Stamp};
 use tracing::{info, warn};
 
 use super::frame::PeerFrame;
@@ -38,6 +39,16 @@ pub(crate) enum Urgency {
     Soon,
 }
 
+/// Starts to read what a server sends on a connection that this one has dialled.
+pub(super) type Reader = Arc<OnceLock<Box<dyn Fn(ServerId, BlockingLink) -> io::Result<()> + Send + Sync>>>;
+
+/// A sender's part in having one connection carry frames both ways.
+pub(super) enum Sharing {
+    Offers(Reader),
+    Invites,
+    Never,
+}
+
 /// The thread ends soon after this is dropped.
 pub(super) struct Sender(Arc<Queue>);
 
@@ -45,6 +56,7 @@ struct Queue {
     state: Mutex<State>,
     changed: Condvar,
     counters: Arc<Counters>,
+    sharing: Sharing,
 }
 
 #[derive(Default)]
@@ -58,7 +70,11 @@ struct State {
     is_connected: bool,
     is_losing_packets: bool,
     /// The connection, while nobody is writing to it.
-    link: Option<BlockingLink>,
+    link: Option<LinkWriter>,
+    /// One that the other server has dialled, and reads. It takes the place of this server's own, while that is alive too.
+    offered: Option<LinkWriter>,
+    /// The last that it has sent or, if it offers, received.
+    invitation: Option<u64>,
     /// The thread is to write as soon as it can have the connection, and nobody else may until then.
     is_due: bool,
     /// The thread writes after each `PAUSE`, for as long as frames that can wait keep coming.
@@ -74,9 +90,14 @@ impl Sender {
         address: &str,
         credentials: &Credentials,
         counters: &Arc<Counters>,
+        sharing: Sharing,
     ) -> Sender {
-        let queue =
-            Arc::new(Queue { state: Mutex::default(), changed: Condvar::new(), counters: counters.clone() });
+        let queue = Arc::new(Queue {
+            state: Mutex::default(),
+            changed: Condvar::new(),
+            counters: counters.clone(),
+            sharing,
+        });
         let (own, address, credentials) = (queue.clone(), address.to_owned(), credentials.clone());
         thread::Builder::new()
             .name(format!("{name}-{peer}"))
@@ -109,6 +130,22 @@ impl Sender {
             self.0.call_thread(state);
         } else if is_urgent {
             self.0.write_without_waiting(state);
+        }
+    }
+
+    /// The latest is answered again on each new connection.
+    pub(super) fn on_invitation(&self, nonce: u64) {
+        if matches!(self.0.sharing, Sharing::Offers(_)) {
+            self.0.state.lock().unwrap().invitation = Some(nonce);
+            self.send([(PeerFrame::Offer(nonce), Urgency::Now)].into_iter());
+        }
+    }
+
+    pub(super) fn on_offer(&self, nonce: u64, link: LinkWriter) {
+        let mut state = self.0.state.lock().unwrap();
+        if matches!(self.0.sharing, Sharing::Invites) && state.invitation == Some(nonce) {
+            state.offered = Some(link);
+            self.0.call_thread(state);
         }
     }
 
@@ -154,11 +191,11 @@ impl Queue {
 
     fn write_without_waiting(&self, mut state: MutexGuard<State>) {
         let is_free = !state.is_due;
-        let Some(mut link) = state.link.take_if(|_| is_free) else { return self.call_thread(state) };
+        let Some(link) = state.link.take_if(|_| is_free) else { return self.call_thread(state) };
         let (frames, mut outbox) = (state.take_frames(), Outbox::default());
         drop(state);
         frames.iter().for_each(|frame| outbox.push(frame));
-        let is_written = link.try_send_all(outbox);
+        let is_written = link.try_send_all(outbox).unwrap_or(false);
         let mut state = self.put_back(link);
         state.is_due |= !is_written;
         if state.is_due {
@@ -167,7 +204,7 @@ impl Queue {
         }
     }
 
-    fn put_back(&self, link: BlockingLink) -> MutexGuard<'_, State> {
+    fn put_back(&self, link: LinkWriter) -> MutexGuard<'_, State> {
         let is_losing_packets = link.is_losing_packets();
         let mut state = self.state.lock().unwrap();
         (state.link, state.is_losing_packets) = (Some(link), is_losing_packets);
@@ -182,7 +219,7 @@ impl Queue {
                 last_complaint = None;
                 info!(%peer, address, "connected to a server");
                 self.state.lock().unwrap().is_connected = true;
-                self.pump(link)
+                self.serve(peer, link)
             }) else {
                 return;
             };
@@ -216,13 +253,71 @@ impl Queue {
         link.receive(0, DIAL_PATIENCE)
     }
 
-    /// Sends until the sender is closed or the connection fails.
-    fn pump(&self, mut link: BlockingLink) -> Result<(), LinkError> {
-        let (mut announced, report) = (Roster::default(), self.state.lock().unwrap().report);
-        report.map_or(Ok(()), |report| link.send(&PeerFrame::Capacity(report)))?;
+    /// Returns the new `link` unless another thread is to read it.
+    fn share(&self, peer: ServerId, mut link: BlockingLink) -> Result<Option<BlockingLink>, LinkError> {
+        let is_known = link.peers_format().is_some_and(|it| it >= Format::V11.number());
         let mut state = self.state.lock().unwrap();
-        while !state.closed {
-            let mut outbox = Outbox::default();
+        state.offered = None;
+        match &self.sharing {
+            Sharing::Offers(reader) => {
+                let invitation = state.invitation.filter(|_| is_known);
+                drop(state);
+                invitation.map_or(Ok(()), |nonce| link.send(&PeerFrame::Offer(nonce)))?;
+                reader.wait()(peer, link)?;
+                return Ok(None);
+            }
+            Sharing::Invites if is_known => {
+                let nonce = *state.invitation.insert(RandomState::new().hash_one(peer));
+                drop(state);
+                link.send(&PeerFrame::Invitation(nonce))?;
+            }
+            Sharing::Invites | Sharing::Never => state.invitation = None,
+        }
+        Ok(Some(link))
+    }
+
+    /// Sends until the sender is closed or the connection that it has dialled fails.
+    fn serve(&self, peer: ServerId, link: BlockingLink) -> Result<(), LinkError> {
+        let own = link.writer();
+        let mut unread = self.share(peer, link)?;
+        let mut keep_alive = || match &mut unread {
+            Some(link) => link.keep_alive().map(|()| self.counters.peer_traffic.add(link.take_traffic())),
+            None if own.is_open() => Ok(()),
+            None => Err(LinkError::Closed),
+        };
+        let outcome = loop {
+            let state = self.state.lock().unwrap();
+            let (link, is_closed) = (state.offered().unwrap_or(&own).clone(), state.closed);
+            drop(state);
+            let mut is_own_alive = true;
+            let pumped = match is_closed {
+                true => break Ok(()),
+                false => self.pump(&link, &own, || keep_alive().inspect_err(|_| is_own_alive = false)),
+            };
+            match pumped {
+                Ok(()) => {}
+                Err(error) if link == own || !is_own_alive => break Err(error),
+                Err(_) => {
+                    link.close();
+                    self.state.lock().unwrap().offered.take_if(|it| *it == link);
+                }
+            }
+        };
+        own.close();
+        outcome
+    }
+
+    /// Sends on `link` until the sender is closed, or another is to be used.
+    fn pump(
+        &self,
+        link: &LinkWriter,
+        own: &LinkWriter,
+        mut keep_alive: impl FnMut() -> Result<(), LinkError>,
+    ) -> Result<(), LinkError> {
+        let (mut state, mut announced, mut outbox) =
+            (self.state.lock().unwrap(), Roster::default(), Outbox::default());
+        state.report.into_iter().for_each(|report| outbox.push(&PeerFrame::Capacity(report)));
+        while !state.closed && state.offered().unwrap_or(own) == link {
             if state.roster.generation > 0 && state.roster != announced {
                 announced = state.roster.clone();
                 outbox.push(&PeerFrame::Roster(announced.clone()));
@@ -234,27 +329,33 @@ impl Queue {
             for frame in frames {
                 outbox.push(&frame);
                 if outbox.len() >= WRITE_BYTES {
-                    link.send_all(mem::take(&mut outbox))?;
+                    link.send_all(mem::take(&mut outbox), &mut keep_alive)?;
                 }
             }
-            link.send_all(outbox)?;
-            link.keep_alive()?;
-            self.counters.peer_traffic.add(link.take_traffic());
+            link.send_all(mem::take(&mut outbox), &mut keep_alive)?;
+            keep_alive()?;
 
-            state = self.put_back(link);
+            state = self.put_back(link.clone());
             let pause = if state.is_pacing { PAUSE } else { IDLE_INTERVAL };
             state = self.changed.wait_timeout_while(state, pause, |it| !it.is_due).unwrap().0;
             state.is_due = true;
             state = self.changed.wait_while(state, |it| it.link.is_none()).unwrap();
-            link = state.link.take().expect("it has been waited for");
+            state.link = None;
         }
         Ok(())
     }
 }
 
 impl State {
+    fn offered(&self) -> Option<&LinkWriter> {
+        self.offered.as_ref().filter(|link| link.is_open())
+    }
+
     fn take_frames(&mut self) -> Vec<PeerFrame> {
         self.bytes = 0;
         mem::take(&mut self.frames)
     }
 }
+
+#[cfg(test)]
+mod tests;
