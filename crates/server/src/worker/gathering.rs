@@ -16,15 +16,18 @@ const WINDOW: Duration = Duration::from_millis(250);
 /// With fewer mounts at work there are no pauses.
 const CROWD: usize = 32;
 const LONGEST: Pauses = Pauses {
-    turn: Duration::from_millis(2),
+    turn: Duration::from_micros(500),
+    query: Duration::from_millis(2),
     trunk: Duration::from_millis(16),
     mount: Duration::from_millis(32),
 };
 
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub(super) struct Pauses {
-    /// Between two turns of the worker.
+    /// Between two turns of the worker. A query and its answer pass through four, and the pause spares only wake-ups.
     pub(super) turn: Duration,
+    /// Between two writes of a home to one trunk, even of frames that a call waits for. Their answers come back as they went, in bunches.
+    pub(super) query: Duration,
     /// Between two writes of frames that can wait.
     pub(super) trunk: Duration,
     pub(super) mount: Duration,
@@ -64,6 +67,7 @@ impl Crowd {
         };
         self.pauses = Pauses {
             turn: LONGEST.turn.min(interval / 16),
+            query: LONGEST.query.min(interval / 16),
             trunk: LONGEST.trunk.min(interval / 4),
             mount: LONGEST.mount.min(interval * 3 / 4),
         };

@@ -180,12 +180,12 @@ impl Worker {
                     }
                     if let Some(trunk) = self.home.as_mut().and_then(|home| home.trunks.get_mut(&server)) {
                         trunk.link.send_with_body(&header, &body);
+                        let pauses = self.crowd.pauses();
                         match urgency {
                             Urgency::NextTick => {}
-                            Urgency::Soon if trunk.link.queued_bytes() < FULL_BYTES => {
-                                trunk.gathering.on_queued(self.began, self.crowd.pauses().trunk)
-                            }
-                            _ => trunk.is_due = true,
+                            _ if trunk.link.queued_bytes() >= FULL_BYTES => trunk.is_due = true,
+                            Urgency::Soon => trunk.gathering.on_queued(self.began, pauses.trunk),
+                            Urgency::Now => trunk.gathering.on_queued(self.began, pauses.query),
                         }
                     }
                 }
