@@ -32,15 +32,20 @@ struct Delay {
 impl Delays {
     pub(crate) fn on_beat(&mut self, server: ServerId, took: Duration) {
         self.0.entry(server).or_default().latest = took;
-        let mut all = Vec::from_iter(self.0.values().map(|it| it.latest));
-        all.sort_unstable();
+        let median = self.median();
         let Delay { score, is_slow, .. } = self.0.entry(server).or_default();
-        let median = all[all.len() / 2];
         *score = match took > 2 * median + MARGIN && median <= LONGEST_MEDIAN {
             true => (*score + 1).min(SLOW_SCORE),
             false => score.saturating_sub(FORGIVEN),
         };
         *is_slow = *score == SLOW_SCORE || *is_slow && *score > 0;
+    }
+
+    /// Of the trunks' latest beats. It is zero while there is none.
+    pub(crate) fn median(&self) -> Duration {
+        let mut all = Vec::from_iter(self.0.values().map(|it| it.latest));
+        all.sort_unstable();
+        all.get(all.len() / 2).copied().unwrap_or_default()
     }
 
     pub(crate) fn forget(&mut self, server: ServerId) {

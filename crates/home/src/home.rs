@@ -144,6 +144,11 @@ impl Home {
         self.bulletins.spaces().into()
     }
 
+    /// How long the latest beat has taken on the median trunk.
+    pub fn round_trip(&self) -> Duration {
+        self.delays.median()
+    }
+
     /// Those that most homes find slow.
     pub fn slow_servers(&self) -> Vec<ServerId> {
         let latest = self.slow_until.iter().filter(|(_, until)| **until == self.ticks + RECOVERY_TICKS);

@@ -7,6 +7,7 @@ mod mailbox;
 use std::io;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use deputy_net::{Link, Roster, StoreNews};
 use deputy_proto::{Echo, Principal, Reply, ServerId, ShardId, Spaces, Stamp};
@@ -49,6 +50,8 @@ pub(crate) struct Mailboxes {
     pub(crate) spaces: Mutex<Spaces>,
     /// The same, of the servers that most homes find slow.
     pub(crate) slow_servers: Mutex<Vec<ServerId>>,
+    /// The same, of how long its beats take to go round the median trunk.
+    pub(crate) round_trip: Mutex<Duration>,
 }
 
 impl Mailboxes {
@@ -63,6 +66,7 @@ impl Mailboxes {
                 stamp: Mutex::default(),
                 spaces: Mutex::default(),
                 slow_servers: Mutex::default(),
+                round_trip: Mutex::default(),
             }),
             polls,
         ))

@@ -124,7 +124,7 @@ impl Worker {
             }
             let (began, ready) = (Instant::now(), events.iter().count());
             self.began = began;
-            self.crowd.on_turn(began);
+            self.crowd.on_turn(began, || *mailboxes.round_trip.lock().unwrap());
             for event in &events {
                 self.on_ready(event);
             }

@@ -3,6 +3,8 @@
 //! A write is a packet, and most bring an acknowledgement. In a crowd most frames are about batches and leases, and no call waits
 //! for them. So those leave with the next frame that one does wait for, or a pause after the last write. The pauses are parts of the
 //! time that mounts let pass between their requests anyway, so mounts that wait for each reply lose little.
+//!
+//! Packets that queue in the network delay every call by more than a pause would. So the pauses also grow with the servers' round trips.
 
 use std::time::{Duration, Instant};
 
@@ -15,9 +17,14 @@ pub(super) const FULL_BYTES: usize = 48 << 10;
 const WINDOW: Duration = Duration::from_millis(250);
 /// With fewer mounts at work there are no pauses.
 const CROWD: usize = 32;
+/// A beat that takes longer to go round a trunk has queued on its way.
+const USUAL_ROUND_TRIP: Duration = Duration::from_millis(4);
+/// The pause of queries and answers, however long that has been.
+const LONGEST_WHEN_QUEUED: Duration = Duration::from_millis(5);
 const LONGEST: Pauses = Pauses {
     turn: Duration::from_micros(500),
     query: Duration::from_millis(2),
+    answer: Duration::ZERO,
     trunk: Duration::from_millis(16),
     mount: Duration::from_millis(32),
 };
@@ -28,6 +35,8 @@ pub(super) struct Pauses {
     pub(super) turn: Duration,
     /// Between two writes of a home to one trunk, even of frames that a call waits for. Their answers come back as they went, in bunches.
     pub(super) query: Duration,
+    /// The same at the trunk's far end.
+    pub(super) answer: Duration,
     /// Between two writes of frames that can wait.
     pub(super) trunk: Duration,
     pub(super) mount: Duration,
@@ -56,20 +65,25 @@ impl Crowd {
         self.frames = self.frames.saturating_add(1);
     }
 
-    pub(super) fn on_turn(&mut self, now: Instant) {
+    pub(super) fn on_turn(&mut self, now: Instant, round_trip: impl FnOnce() -> Duration) {
         let elapsed = now.duration_since(self.since);
         if elapsed < WINDOW {
             return;
         }
-        let interval = match self.mounts.len() {
-            mounts @ CROWD.. => elapsed * mounts as u32 / self.frames,
-            _ => Duration::ZERO,
+        let (interval, queued) = match self.mounts.len() {
+            mounts @ CROWD.. => {
+                (elapsed * mounts as u32 / self.frames, round_trip().saturating_sub(USUAL_ROUND_TRIP))
+            }
+            _ => (Duration::ZERO, Duration::ZERO),
         };
+        // A beat itself waits for such a pause, so that must be well under the delay that causes it.
+        let answer = LONGEST_WHEN_QUEUED.min(queued / 3);
         self.pauses = Pauses {
             turn: LONGEST.turn.min(interval / 16),
-            query: LONGEST.query.min(interval / 16),
-            trunk: LONGEST.trunk.min(interval / 4),
-            mount: LONGEST.mount.min(interval * 3 / 4),
+            query: LONGEST.query.min(interval / 16).max(answer),
+            answer,
+            trunk: LONGEST.trunk.min((interval / 4).max(2 * queued)),
+            mount: LONGEST.mount.min((interval * 3 / 4).max(4 * queued)),
         };
         (self.since, self.frames) = (now, 0);
         self.mounts.clear();
@@ -138,10 +152,24 @@ mod tests {
         let mut crowd = Crowd::new(Instant::now());
         let mut pauses_after = |mounts: u64, frames: u64| {
             (0..mounts * frames).for_each(|nth| crowd.on_work(ConnId(nth % mounts)));
-            crowd.on_turn(crowd.since + WINDOW);
+            crowd.on_turn(crowd.since + WINDOW, || USUAL_ROUND_TRIP);
             crowd.pauses()
         };
         assert_eq!([pauses_after(250, 2), pauses_after(8, 2)], [LONGEST, Pauses::default()]);
         assert_eq!(pauses_after(250, 125).mount, Duration::from_micros(1500));
+    }
+
+    #[test]
+    fn the_pauses_of_a_crowd_grow_with_a_queue_in_the_network_up_to_a_limit() {
+        let mut crowd = Crowd::new(Instant::now());
+        let mut pauses_after = |mounts: u64, queued_ms| {
+            (0..mounts * 125).for_each(|nth| crowd.on_work(ConnId(nth % mounts)));
+            crowd.on_turn(crowd.since + WINDOW, || USUAL_ROUND_TRIP + Duration::from_millis(queued_ms));
+            let Pauses { query, answer, trunk, mount, .. } = crowd.pauses();
+            [query, answer, trunk, mount].map(|it| it.as_millis())
+        };
+        assert_eq!(pauses_after(250, 6), [2, 2, 12, 24]);
+        assert_eq!(pauses_after(250, 5000), [5, 5, 16, 32]);
+        assert_eq!(pauses_after(8, 5000), [0; 4]);
     }
 }

@@ -157,8 +157,13 @@ impl Worker {
             self.crowd.on_work(self.connections[slot].id);
         }
         let Trunk { link, gathering, .. } = &mut self.trunks[trunk];
-        let can_wait = kind.can_wait() && link.queued_bytes() < FULL_BYTES;
-        gathering.on_queued(self.began, if can_wait { self.crowd.pauses().trunk } else { Duration::ZERO });
+        let pause = match kind {
+            _ if link.queued_bytes() >= FULL_BYTES => Duration::ZERO,
+            ReplyKind::Recall(_) => Duration::ZERO,
+            _ if kind.can_wait() => self.crowd.pauses().trunk,
+            _ => self.crowd.pauses().answer,
+        };
+        gathering.on_queued(self.began, pause);
         link.send(&(ToHome::Reply { mount, kind }, message));
     }
 

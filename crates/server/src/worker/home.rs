@@ -126,6 +126,7 @@ impl Worker {
         let Some(home) = &mut self.home else { return };
         *self.shared.mailboxes.spaces.lock().unwrap() = home.core.spaces();
         *self.shared.mailboxes.slow_servers.lock().unwrap() = home.core.slow_servers();
+        *self.shared.mailboxes.round_trip.lock().unwrap() = home.core.round_trip();
         home.ticks += 1;
         let has_second_passed = home.ticks.is_multiple_of(TICKS_PER_SECOND);
         home.with_trunks(|_, _, trunk| {
