@@ -27,6 +27,7 @@ const LONGEST: Pauses = Pauses {
     answer: Duration::ZERO,
     trunk: Duration::from_millis(16),
     mount: Duration::from_millis(32),
+    linger: Duration::ZERO,
 };
 
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -40,6 +41,8 @@ pub(super) struct Pauses {
     /// Between two writes of frames that can wait.
     pub(super) trunk: Duration,
     pub(super) mount: Duration,
+    /// A frame for a mount that can wait does so for at least this long, since the answer to a query is probably on its way.
+    pub(super) linger: Duration,
 }
 
 /// The mounts whose work passes through one worker's trunks.
@@ -84,6 +87,7 @@ impl Crowd {
             answer,
             trunk: LONGEST.trunk.min((interval / 4).max(2 * queued)),
             mount: LONGEST.mount.min((interval * 3 / 4).max(4 * queued)),
+            linger: LONGEST.mount.min(2 * queued),
         };
         (self.since, self.frames) = (now, 0);
         self.mounts.clear();
@@ -100,7 +104,12 @@ pub(super) struct Gathering {
 impl Gathering {
     /// A frame has been queued that can wait until `pause` after the last write.
     pub(super) fn on_queued(&mut self, now: Instant, pause: Duration) {
-        let due = self.written_at.map_or(now, |at| at + pause);
+        self.on_lingering(now, pause, Duration::ZERO);
+    }
+
+    /// The same, for one that can also wait for `linger` from now on.
+    pub(super) fn on_lingering(&mut self, now: Instant, pause: Duration, linger: Duration) {
+        let due = self.written_at.map_or(now, |at| at + pause).max(now + linger);
         self.due = Some(self.due.map_or(due, |other| other.min(due)));
     }
 
@@ -145,6 +154,8 @@ mod tests {
         assert_eq!((gathering.may_write(at(32)), gathering.due()), (false, Some(at(40))));
         gathering.hurry(at(33));
         assert_eq!((gathering.take_due(at(33)), gathering.due()), (true, None));
+        gathering.on_lingering(at(90), pause, pause);
+        assert_eq!(gathering.due(), Some(at(100)));
     }
 
     #[test]
@@ -165,11 +176,11 @@ mod tests {
         let mut pauses_after = |mounts: u64, queued_ms| {
             (0..mounts * 125).for_each(|nth| crowd.on_work(ConnId(nth % mounts)));
             crowd.on_turn(crowd.since + WINDOW, || USUAL_ROUND_TRIP + Duration::from_millis(queued_ms));
-            let Pauses { query, answer, trunk, mount, .. } = crowd.pauses();
-            [query, answer, trunk, mount].map(|it| it.as_millis())
+            let Pauses { query, answer, trunk, mount, linger, .. } = crowd.pauses();
+            [query, answer, trunk, mount, linger].map(|it| it.as_millis())
         };
-        assert_eq!(pauses_after(250, 6), [2, 2, 12, 24]);
-        assert_eq!(pauses_after(250, 5000), [5, 5, 16, 32]);
-        assert_eq!(pauses_after(8, 5000), [0; 4]);
+        assert_eq!(pauses_after(250, 6), [2, 2, 12, 24, 12]);
+        assert_eq!(pauses_after(250, 5000), [5, 5, 16, 32, 32]);
+        assert_eq!(pauses_after(8, 5000), [0; 5]);
     }
 }

@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 use std::io;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use deputy_home::{Home, Message, Output, ToLeader, Urgency};
 use deputy_net::{Link, LinkError, Location, Purpose, ToClient};
@@ -14,7 +14,7 @@ use mio::event::Event;
 use tracing::debug;
 
 use super::Worker;
-use super::gathering::{FULL_BYTES, Gathering};
+use super::gathering::{FULL_BYTES, Gathering, Pauses};
 use crate::budget::TrunkReservation;
 use crate::peers::PeerFrame;
 use crate::shared::Shared;
@@ -161,8 +161,12 @@ impl Worker {
             match output {
                 Output::ToMount { mount, message } => match (self.find(mount), message) {
                     (Some(slot), Message::Forwarded { frame, can_wait }) => {
-                        let pause = if can_wait { self.crowd.pauses().mount } else { Duration::ZERO };
-                        self.connections[slot].gathering.on_queued(self.began, pause);
+                        let pauses = if can_wait { self.crowd.pauses() } else { Pauses::default() };
+                        self.connections[slot].gathering.on_lingering(
+                            self.began,
+                            pauses.mount,
+                            pauses.linger,
+                        );
                         self.connections[slot].forward(&frame);
                         self.list_to_flush(slot);
                         self.charge(slot);
