@@ -9,20 +9,48 @@ use crate::harness::{DEPUTY, NO_TIMEOUTS, TestCluster, bash, eventually, list};
 use crate::jobs::{Job, on_another_machine};
 use crate::loss::cluster_with;
 
-/// An `rm -rf` that is killed after its first file makes just these calls.
+/// An `rm -rf` that is killed after its first file makes just these calls. Returns how many files the jobs get that follow `fill`.
+fn files_around_a_removal(fill: &str) -> String {
+    let script = format!(
+        r#"
+        cached() {{ "$0" run mnt0/$1 --cache mnt0/caches/deps:deps -- sh -ec "$2"; }}
+        count='find deps -type f | wc -l'
+        {fill}
+        cached whole "$count; exit 1" || :
+        rm mnt0/caches/deps/d/1; sync -f mnt0
+        cached part "$count; touch deps/new"
+        cached next "$count""#
+    );
+    on_another_machine(&cluster_with("mkdir caches"), &script)
+}
+
+#[test]
+fn a_job_gets_none_of_a_published_cache_whose_removal_was_cut_short() {
+    assert_eq!(
+        files_around_a_removal("cached first 'mkdir deps/d; touch deps/d/1 deps/d/2 deps/3'"),
+        "3\n0\n1\n"
+    );
+}
+
 #[test]
 #[should_panic(expected = "known issue: a part of a cache passes for a version")]
-fn a_job_gets_all_or_none_of_a_cache_whose_removal_was_cut_short() {
-    let cluster = cluster_with("mkdir caches");
+fn a_job_gets_none_of_a_cache_from_no_job_whose_removal_was_cut_short() {
+    let said = files_around_a_removal("mkdir -p mnt0/caches/deps/d; touch mnt0/caches/deps/{d/1,d/2,3}");
+    assert_ne!(said, "3\n2\n3\n", "known issue: a part of a cache passes for a version");
+    assert_eq!(said, "3\n0\n1\n");
+}
+
+#[test]
+fn a_cache_may_be_pruned_by_a_job_or_in_a_copy_and_added_to_in_place() {
     let script = r#"
-        cached() { "$0" run mnt0/$1 --cache mnt0/caches/deps:deps -- sh -ec "$2"; }
-        cached first 'touch deps/1 deps/2 deps/3'
-        cached whole 'ls deps | wc -l; exit 1' || :
-        rm mnt0/caches/deps/1; sync -f mnt0
-        cached part 'ls deps | wc -l'"#;
-    let said = on_another_machine(&cluster, script);
-    assert_ne!(said, "3\n2\n", "known issue: a part of a cache passes for a version");
-    assert_eq!(said, "3\n0\n");
+        cached() { "$0" run mnt0/$1 --cache mnt0/caches/$2:deps -- sh -ec "ls deps | wc -l; $3"; }
+        cached first deps 'touch deps/1 deps/2 deps/3'
+        cached pruner deps 'rm deps/1'
+        "$0" clone mnt0/caches/deps mnt0/caches/copy; rm mnt0/caches/copy/2
+        cached copied copy true
+        touch mnt0/caches/deps/4; mv mnt0/caches/deps/{2,5}
+        cached last deps true"#;
+    assert_eq!(on_another_machine(&cluster_with("mkdir caches"), script), "0\n3\n1\n3\n");
 }
 
 /// A paused mount holds one of the cache's files, and so holds the clone up. A slow worker is then overtaken again at each try.

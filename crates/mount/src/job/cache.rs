@@ -179,7 +179,7 @@ impl Cache {
         fill().with_context(|| format!("--cache {}", src.display()))
     }
 
-    /// Returns false if SRC is missing.
+    /// Returns false if SRC is missing, or is what a removal has left of a version.
     fn copy_into(&self, place: BorrowedFd<'_>, name: &OsStr) -> Result<bool> {
         let source = (self.parent.as_fd(), &*self.option.name);
         let open = || self.acting(|| Ok(unless_missing(enter(source.0, source.1))?));
@@ -237,8 +237,7 @@ impl Cache {
             self.expire(bench.as_fd(), &new, TIME_TO_PUBLISH)?;
             let replace = || {
                 let old = self.acting(|| Ok(unless_missing(enter(parent, name))?))?;
-                let purpose =
-                    old.map(|it| inode(it.as_fd())).transpose()?.map_or(Purpose::Plain, Purpose::Successor);
+                let purpose = Purpose::Successor(old.map(|it| inode(it.as_fd())).transpose()?);
                 let place = (bench.as_fd(), versions::TREE.as_ref());
                 self.delegate().copy(copy.as_fd(), place, purpose, dest)?.keep()?;
                 request_syncfs(parent)?;

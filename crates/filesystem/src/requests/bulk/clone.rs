@@ -1,6 +1,6 @@
 //! `deputy clone`, which does what `cp -a` does. The copies share the bytes that are in the object store.
 
-use std::cell::{Cell, RefCell};
+use std::cell::RefCell;
 use std::rc::Rc;
 
 use deputy_client::{
@@ -13,6 +13,7 @@ use rustc_hash::FxHashMap;
 
 use super::super::copies::share;
 use super::super::pieces::{join, total_length};
+use super::versions::ENTRIES_XATTR;
 use super::walk::Visitor;
 use super::{Bulk, OpenFile};
 use crate::errno::{Errno, Result};
@@ -25,9 +26,18 @@ pub(super) type Made = FxHashMap<Ino, Option<(u64, Timestamp)>>;
 pub struct Cloned {
     /// The top of the copy.
     pub(super) target: Place,
+    /// Its number, if it is a directory.
+    pub(super) top: Option<Ino>,
     pub(super) made: Made,
     /// The original's directories, as they were when they were copied.
     listings: Vec<(Ino, Entries)>,
+}
+
+impl Cloned {
+    /// How many it has listed.
+    pub(super) fn entries(&self) -> usize {
+        self.listings.iter().map(|(_, entries)| entries.len()).sum()
+    }
 }
 
 /// What has been done to an original's directories since they were copied or made.
@@ -43,7 +53,6 @@ struct Cloner<'a, H> {
     /// For the original. Like a program that has gone into a directory, it copies that to its end wherever that is moved.
     bulk: &'a Bulk<'a, H>,
     cloned: RefCell<Cloned>,
-    top: Cell<Option<Ino>>,
     /// What the top gets before its entries.
     quota: Option<Limits>,
     /// The copies of files that have several names. Each is locked while it is made.
@@ -65,8 +74,9 @@ struct Within<'a, H> {
 impl<H: Host> Bulk<'_, H> {
     /// `target` must be free. If it is to be a directory, it gets the `quota`, which asks for no permission.
     pub async fn clone_tree(&self, source: Ino, target: Place, quota: Option<Limits>) -> Cloned {
-        let cloned = Cloned { target: target.clone(), made: Made::default(), listings: Vec::new() }.into();
-        let cloner = Cloner { bulk: self, cloned, top: None.into(), quota, linked: RefCell::default() };
+        let cloned =
+            Cloned { target: target.clone(), top: None, made: Made::default(), listings: Vec::new() }.into();
+        let cloner = Cloner { bulk: self, cloned, quota, linked: RefCell::default() };
         if let Some(stat) = self.conclude(self.call(op::GetAttr { ino: source }).await, Vec::new) {
             self.walk(&cloner, None, target, Target { ino: source, kind: stat.attr.kind }).await;
         }
@@ -115,7 +125,7 @@ impl<'a, H: Host> Visitor for Cloner<'a, H> {
     }
 
     async fn enter(&self, parent: &Self::Dir, place: &Place, dir: Ino) -> Result<(Self::Dir, Entries)> {
-        if self.top.get() == Some(dir) {
+        if self.cloned.borrow().top == Some(dir) {
             return Err(Errno::DEADLK);
         }
         let (original, above, place) = self.find(parent, place, Target { ino: dir, kind: Kind::Dir }).await?;
@@ -123,7 +133,7 @@ impl<'a, H: Host> Visitor for Cloner<'a, H> {
         self.note_made(copy.ino, None);
         let within = Within { twin: Twin { original, copy }, to: above.down(&place, copy.ino) };
         if parent.is_none() {
-            self.top.set(Some(copy.ino));
+            self.cloned.borrow_mut().top = Some(copy.ino);
             if let Some(limits) = self.quota {
                 within.to.set_quota(copy.ino, limits).await?;
             }
@@ -297,6 +307,7 @@ impl<'a, H: Host> Cloner<'a, H> {
             inherited.iter().filter(|(name, _)| wanted.get(name).is_none()).map(|(name, _)| (name, None));
         let is_permitted = |name: &[u8]| match name.starts_with(Xattrs::OF_USERS) {
             true => can_read,
+            false if name == ENTRIES_XATTR => false,
             false => Xattrs::is_acl(name) || bulk.has_on_machine(Capability::SysAdmin),
         };
         let set =

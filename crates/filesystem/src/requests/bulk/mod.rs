@@ -10,6 +10,7 @@ mod remove;
 mod seal;
 mod telling;
 mod unpack;
+mod versions;
 mod walk;
 mod warm;
 

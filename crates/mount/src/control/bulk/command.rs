@@ -145,7 +145,8 @@ impl Delegate {
 
 impl Attempt for Copy {
     fn alteration(&self) -> Option<Alteration> {
-        self.conversation.alteration
+        // What the clone could not list has not been removed.
+        self.conversation.alteration.filter(|&it| it != Alteration::Incomplete || self.outcome.is_ok())
     }
 
     fn keep(mut self) -> Result<()> {

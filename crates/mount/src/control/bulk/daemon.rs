@@ -216,15 +216,18 @@ impl Site {
                     let quota = match purpose {
                         Purpose::Successor(old) => {
                             ensure!(peer.uid.is_root(), "only root may give a clone a quota");
-                            block_on(bulk.quota_of(Ino(old)))?
+                            old.map(|it| block_on(bulk.quota_of(Ino(it)))).transpose()?.flatten()
                         }
                         _ => None,
                     };
                     let cloned = block_on(bulk.clone_tree(walked.ino, place(&name)?, quota));
+                    if matches!(purpose, Purpose::Successor(_)) && !bulk.is_stopped() {
+                        block_on(bulk.mark_as_version(&cloned))?;
+                    }
                     if purpose == Purpose::Cache
                         // If the command has stopped, it has said so already.
                         && !bulk.is_stopped()
-                        && let Some(alteration) = alteration(bulk, &cloned)?
+                        && let Some(alteration) = alteration(bulk, walked.ino, &cloned)?
                     {
                         tell(News::Altered(alteration));
                     }
@@ -293,8 +296,11 @@ fn have_saved(bulk: &Bulk<'_, Linux>, original: &Shown) -> Result<()> {
 }
 
 /// A removal empties a tree under its name, and may be between two steps for all of a short clone.
-fn alteration(bulk: &Bulk<'_, Linux>, cloned: &Cloned) -> Result<Option<Alteration>> {
+fn alteration(bulk: &Bulk<'_, Linux>, original: Ino, cloned: &Cloned) -> Result<Option<Alteration>> {
     let mut found = block_on(bulk.inspect_original(cloned))?;
+    if !found.has_shrunk && block_on(bulk.lacks_entries(original, cloned))? {
+        return Ok(Some(Alteration::Incomplete));
+    }
     let age = found.changed_at.map(|at| deputy_driver::now().wall.0.saturating_sub(at.0).max(0));
     let pause = age.and_then(|age| TIME_TO_SETTLE.checked_sub(Duration::from_nanos(age.unsigned_abs())));
     if let Some(pause) = pause.filter(|_| !found.has_shrunk) {

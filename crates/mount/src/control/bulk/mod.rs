@@ -58,10 +58,10 @@ pub(crate) enum Purpose {
     Plain,
     /// After [`News::Done`] the command may send a byte, which has the copy removed, and is answered with further news.
     Undoable,
-    /// The same, and [`News::Altered`] tells if the original may be in the middle of its removal.
+    /// The same, and [`News::Altered`] tells if the original may be in the middle of its removal, or lacks entries that it was published with.
     Cache,
-    /// From root. The copy gets the quota of the directory with this number, whose place it is to take.
-    Successor(u64),
+    /// From root, for the next version of a cache. The copy gets the quota of the directory with this number, if it is to take one's place.
+    Successor(Option<u64>),
 }
 
 /// A user for whom root gives an order.

@@ -31,6 +31,8 @@ pub(crate) enum Alteration {
     /// They had only just gained or lost entries, but have lost none since the clone listed them.
     Changed,
     Shrunk,
+    /// The clone has found fewer entries than the version was published with.
+    Incomplete,
 }
 
 /// A copy of one version, which may have failed in part.
@@ -81,7 +83,14 @@ pub(crate) fn copy_one_version<A: Attempt>(
             None => is_at(name.as_ref()) || is_at(&Path::new(&home_of(stat.stx_ino)).join(TREE)),
             // Its replacement may be all that has stopped a removal.
             Some(Alteration::Changed) => is_at(name.as_ref()),
-            Some(Alteration::Shrunk) => false,
+            Some(Alteration::Incomplete) if is_at(name.as_ref()) => {
+                tracing::warn!(
+                    "{} has lost entries since it was published, and counts as missing",
+                    name.display()
+                );
+                return attempt.undo().map(|()| false);
+            }
+            Some(Alteration::Shrunk | Alteration::Incomplete) => false,
         };
         let next = if is_whole { None } else { open()? };
         if is_whole || next.is_none() && if_missing == IfMissing::Keep {
@@ -164,6 +173,8 @@ mod tests {
             (Fate::Stays, None, once),
             (Fate::Stays, Some(Changed), once),
             (Fate::Stays, Some(Shrunk), twice),
+            (Fate::Stays, Some(Incomplete), &["undo"]),
+            (Fate::ReplacedAndKept, Some(Incomplete), twice),
             (Fate::ReplacedAndKept, None, once),
             (Fate::ReplacedAndKept, Some(Changed), twice),
             (Fate::ReplacedAndExpired, None, twice),
