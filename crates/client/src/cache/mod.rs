@@ -39,6 +39,7 @@ const MAX_HOMES: usize = 1 << 14;
 /// SQLite's index of a write-ahead log has such a name, and is always mapped for stores.
 const SHARED_MEMORY_SUFFIX: &[u8] = b"-shm";
 const MAX_SHARED_MEMORY_FILES: usize = 64;
+const LAST_FOUND: usize = 32;
 /// The most directories whose places are remembered.
 const MAX_PLACES: usize = 1 << 16;
 
@@ -67,6 +68,8 @@ pub(crate) struct Cache {
     homes: FxHashMap<Ino, ShardId>,
     /// Where some directories were last seen. Only for naming what is lost, when no shard may be there to ask.
     places: FxHashMap<Ino, Place>,
+    /// Some files that have just been found, and their directories. A file may not be cached until it is opened.
+    last_found: [Option<(Ino, Ino)>; LAST_FOUND],
     /// The files that were last found under a name that ends in [`SHARED_MEMORY_SUFFIX`], the latest first.
     shared_memory: std::collections::VecDeque<Ino>,
     /// The latest time that has been shown for a directory that may be changing.
@@ -213,6 +216,7 @@ impl Cache {
 
     /// Notes that `target` has been found or put at `place`.
     pub(crate) fn note_place(&mut self, place: &Place, target: Target) {
+        self.last_found[target.ino.0 as usize % LAST_FOUND] = Some((target.ino, place.dir));
         if target.kind == Kind::Dir && self.places.get(&target.ino) != Some(place) {
             if self.places.len() >= MAX_PLACES {
                 self.places.clear();
@@ -245,6 +249,12 @@ impl Cache {
     /// Where `ino` was last seen, whether or not it is still cached.
     pub(crate) fn parent_of(&self, ino: Ino) -> Option<Ino> {
         self.get(ino).and_then(Node::parent).or_else(|| Some(self.places.get(&ino)?.dir))
+    }
+
+    /// The directory in which `file` was found for the `open` that is under way, as far as that is known.
+    pub(crate) fn opened_in(&self, file: Ino) -> Option<Ino> {
+        let found = self.last_found[file.0 as usize % LAST_FOUND].filter(|it| it.0 == file);
+        found.map(|it| it.1).or_else(|| self.parent_of(file))
     }
 
     /// As much of an inode's path as is known. The root's is empty.

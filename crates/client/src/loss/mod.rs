@@ -5,7 +5,7 @@
 
 mod lost_work;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use deputy_proto::Ino;
 use deputy_proto::probe::{self, Bug};
@@ -21,8 +21,8 @@ const MAX_SPARED_DIRS: usize = 1 << 16;
 #[derive(Default)]
 pub(crate) struct OpenLosses {
     losses: Losses,
-    /// The files that have lost stores through a mapping.
-    files: FxHashSet<Ino>,
+    /// The files that have lost stores through a mapping, each with the directory in which it had last been seen then.
+    files: BTreeMap<Ino, Option<Ino>>,
     /// Some directories that name none of those.
     spared_dirs: FxHashSet<Ino>,
 }
@@ -58,13 +58,17 @@ impl OpenLosses {
         rt.waiters_mut().wake_all();
     }
 
-    pub(crate) fn note_lost_stores(&mut self, file: Ino) {
-        self.files.insert(file);
+    pub(crate) fn note_lost_stores(&mut self, file: Ino, dir: Option<Ino>) {
+        self.files.insert(file, dir);
         self.spared_dirs.clear();
     }
 
     pub(crate) fn has_lost_stores(&self, file: Ino) -> bool {
-        self.files.contains(&file)
+        self.files.contains_key(&file)
+    }
+
+    pub(crate) fn files_with_lost_stores(&self) -> &BTreeMap<Ino, Option<Ino>> {
+        &self.files
     }
 
     pub(crate) fn note_spared(&mut self, dir: Ino) {

@@ -3,11 +3,14 @@
 //! No later change in a directory that names the file may be saved, or `DONE` could be there without the result. But any user can bring
 //! such a loss about. So in a directory that everybody may write to, where strangers meet, only root is stopped.
 
+use std::collections::BTreeSet;
+
 use deputy_proto::{Change, Ino, Kind, Mode};
 
 use super::attempt::Attempt;
-use crate::api::{Call, Position, Standing};
-use crate::runtime::OpResult;
+use super::claims::lineage;
+use crate::api::{Call, FsError, Position, Standing};
+use crate::runtime::{OpError, OpResult};
 
 const OTHERS_WRITE: u16 = 0o002;
 
@@ -35,13 +38,37 @@ pub(super) fn refuse_change_beside(at: &mut Attempt<'_>, call: &Call) -> OpResul
     dir.map_or(Ok(()), |dir| refuse_in(at, dir))
 }
 
-/// Nothing tells which directories are above the file, so root renames none.
+/// A file may have names anywhere, so root renames no directory. Others rename none above the name by which it was last seen.
 #[inline]
 pub(super) fn refuse_publication(at: &mut Attempt<'_>, change: &Change) -> OpResult<()> {
-    let is_refused = at.losses.any()
-        && at.call.caller().uid == 0
-        && change.named().any(|(_, target)| target.kind == Kind::Dir);
-    if is_refused { Err(at.losses.report(at.wb.rt).into()) } else { Ok(()) }
+    if !at.losses.any() {
+        return Ok(());
+    }
+    for (_, moved) in change.named().filter(|(_, target)| target.kind == Kind::Dir) {
+        if at.call.caller().uid == 0 || is_above_lost_stores(at, moved.ino)? {
+            return Err(at.losses.report(at.wb.rt).into());
+        }
+    }
+    Ok(())
+}
+
+fn is_above_lost_stores(at: &mut Attempt<'_>, moved: Ino) -> OpResult<bool> {
+    let files = at.losses.files_with_lost_stores().iter();
+    let dirs =
+        BTreeSet::from_iter(files.flat_map(|(&file, &dir)| [at.wb.cache.parent_of(file), dir]).flatten());
+    for dir in dirs {
+        match lineage(at, dir).and_then(|above| Ok(above.contains(&moved) && names_lost_stores(at, dir)?)) {
+            Ok(false) | Err(OpError::Failed(FsError::Stale | FsError::NotFound)) => {}
+            outcome => return outcome,
+        }
+    }
+    Ok(false)
+}
+
+fn names_lost_stores(at: &mut Attempt<'_>, dir: Ino) -> OpResult<bool> {
+    at.ensure_whole(dir, Mode::Read)?;
+    let mut entries = at.wb.cache[dir].dir().into_iter().flat_map(|it| it.entries().iter());
+    Ok(entries.any(|(_, target)| at.losses.has_lost_stores(target.ino)))
 }
 
 /// A file does not know the directories that name it, so each is listed once.
@@ -55,9 +82,7 @@ fn refuse_in(at: &mut Attempt<'_>, dir: Ino) -> OpResult<()> {
             return Ok(());
         }
     }
-    at.ensure_whole(dir, Mode::Read)?;
-    let mut entries = at.wb.cache[dir].dir().into_iter().flat_map(|it| it.entries().iter());
-    if entries.any(|(_, target)| at.losses.has_lost_stores(target.ino)) {
+    if names_lost_stores(at, dir)? {
         return Err(at.losses.report(at.wb.rt).into());
     }
     at.losses.note_spared(dir);

@@ -762,16 +762,49 @@ fn a_users_lost_store_keeps_no_other_user_from_writing() {
     assert_eq!(as_user(publish), None);
 }
 
-#[test]
-#[should_panic(expected = "known issue")]
-fn a_users_lost_store_keeps_another_user_from_publishing_the_directory_above_it() {
-    let cluster = TestCluster::up(&format!("--mounts 2 {NO_TIMEOUTS}"));
-    let paths = shared_file(&cluster);
+/// Returns the mount on which a user has lost a store to `dir/f`. Everybody may write to that directory, and to the root.
+fn lose_a_users_store(cluster: &TestCluster) -> PathBuf {
+    let paths = shared_file(cluster);
     bash(cluster.layout.root(), "chmod 755 .; chmod 777 mnt0 mnt0/dir; chmod 666 mnt0/dir/f");
     let outcomes = as_user(|| store_to_pages_of_readers(&paths));
-    let loser = (0..).zip(outcomes).find(|(_, outcome)| *outcome == Err(Errno::IO)).unwrap().0;
-    let said = bash(&cluster.mount(loser), "setpriv --reuid 4321 mv dir published 2>&1 || :");
+    cluster.mount((0..).zip(outcomes).find(|(_, outcome)| *outcome == Err(Errno::IO)).unwrap().0)
+}
+
+#[test]
+fn a_users_lost_store_keeps_another_user_from_publishing_the_directories_above_it_and_no_other() {
+    let cluster = TestCluster::up(&format!("--mounts 2 {NO_TIMEOUTS}"));
+    let mount = lose_a_users_store(&cluster);
+    let is_refused = |script: &str| {
+        bash(&mount, &format!("setpriv --reuid 4321 {script} 2>&1 || :")).contains("Input/output")
+    };
+    assert!(is_refused("mv dir published"));
+    bash(&mount, "setpriv --reuid 4321 sh -ec 'mkdir one; mv one outer'");
+    let other = [0, 1].map(|k| cluster.mount(k)).into_iter().find(|it| *it != mount).unwrap();
+    bash(&other, "mv dir outer");
+    assert!(is_refused("mv outer published"));
+    bash(&other, "rm -r outer/dir");
+    bash(&mount, "setpriv --reuid 4321 mv outer published");
+}
+
+#[test]
+#[should_panic(expected = "known issue: it is published without the store")]
+fn a_users_lost_store_keeps_another_user_from_publishing_in_everybodys_directory() {
+    let cluster = TestCluster::up(&format!("--mounts 2 {NO_TIMEOUTS}"));
+    let said = bash(&lose_a_users_store(&cluster), "setpriv --reuid 4321 touch dir/DONE 2>&1 || :");
     assert!(said.contains("Input/output"), "known issue: it is published without the store");
+}
+
+#[test]
+#[should_panic(expected = "known issue: a setuid helper publishes")]
+fn a_users_lost_store_keeps_that_users_setuid_helper_from_publishing() {
+    let cluster = TestCluster::up(&format!("--mounts 2 {NO_TIMEOUTS}"));
+    let mount = lose_a_users_store(&cluster);
+    let is_refused = |euid| {
+        bash(&mount, &format!("setpriv --ruid 1234 --euid {euid} touch DONE 2>&1 || :"))
+            .contains("Input/output")
+    };
+    assert!(is_refused(1234));
+    assert!(is_refused(4321), "known issue: a setuid helper publishes");
 }
 
 /// Returns what `msync` gives on each mount.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use deputy_client::{Call, CallId, Created, Done, Found, FsError, Handle, Opened, Position, Standing};
-use deputy_proto::{Ino, Kind, Lock, LockFamily, OpenMode, PackId, probe};
+use deputy_proto::{Ino, Kind, Lock, LockFamily, OpenMode, PackId, Target, probe};
 
 use super::answers::{fits_change, fits_failure, fits_success, stat_in};
 use super::dir_times::shows_the_present;
@@ -353,7 +353,7 @@ impl Oracle {
     }
 
     /// Whether it is a change that could publish a file whose stores are lost: one in a directory that names the file, and is not
-    /// everybody's unless root makes it, or root's renaming of a directory.
+    /// everybody's unless root makes it, or the renaming of a directory, by root or above the file.
     fn follows_lost_stores(&self, Pending { client, op, stamp, moment, .. }: &Pending) -> bool {
         let is_sync = matches!(op.call, Call::Fsync { .. } | Call::SyncAll | Call::AcceptLoss { .. });
         if !is_refused_after_loss(&op.call) || is_sync || super::losses::is_write_back(&op.call) {
@@ -361,12 +361,14 @@ impl Oracle {
         }
         let is_root = op.caller.uid == 0;
         let follows = |tree: &super::tree::Tree, file| {
+            let is_above = |moved| tree.dirs_naming(file).any(|dir| tree.is_within(dir, moved));
+            let is_publication = |it: Target| it.kind == Kind::Dir && (is_root || is_above(it.ino));
             let moves_dir = matches!(op.call, Call::Rename { .. })
-                && op.places().iter().any(|it| tree.entry(it).is_some_and(|it| it.kind == Kind::Dir));
+                && op.places().iter().any(|it| tree.entry(it).is_some_and(is_publication));
             let is_in =
                 |dir| op.inos().iter().any(|&ino| ino == dir || tree.dirs_naming(ino).any(|it| it == dir));
             let is_guarded = |dir| is_root || tree.get(dir).is_some_and(|it| it.perm & 0o002 == 0);
-            is_root && moves_dir || tree.dirs_naming(file).any(|dir| is_guarded(dir) && is_in(dir))
+            moves_dir || tree.dirs_naming(file).any(|dir| is_guarded(dir) && is_in(dir))
         };
         let mut files = self.accounts[client].losses.files_with_lost_stores(*stamp);
         files.any(|file| self.history.since(*moment).any(|tree| follows(tree, file)))
