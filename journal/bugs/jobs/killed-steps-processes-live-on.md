@@ -19,7 +19,17 @@
 
 **Cost.** `ulimit -x` shows a large number in a step. A job's end makes one system call for each of the machine's processes, a few times.
 
-**What is left.** A user's process that sets that limit itself, or is started under a hard one, is missed if its supervisor is killed and no ancestor has the badge.
+## A process with a limit of its own
+
+**Found by** reading. A user's process that set that limit itself, or was started under a hard one, was missed.
+
+**Fix.** A step has its badge in `DEPUTY_STEP` too, which counts for a process of root or the job's user that wears none. No runner has cause to pass that on, as it may `DEPUTY_JOB`. To lower the hard limit would instead have failed `ulimit -x unlimited`, and inner jobs.
+
+**Test.** `job_ends::a_users_killed_run_leaves_no_process_that_has_a_limit_on_locks`.
+
+**Cost.** The environments of those users' processes are read, but only after a supervisor's death.
+
+**What is left.** A process that sheds both, and has no ancestor with either. Whatever a user's process inherits it can shed, but for a cgroup or a namespace, and a step must stay in its caller's.
 
 ## A process from `sudo`
 

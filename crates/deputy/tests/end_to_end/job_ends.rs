@@ -3,14 +3,16 @@
 use std::fs;
 use std::os::unix::process::CommandExt;
 
-use rustix::event::{PollFd, PollFlags, poll};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::process::{
     Pid, PidfdFlags, PidfdGetfdFlags, Signal, kill_process, kill_process_group, pidfd_getfd, pidfd_open,
 };
 
+use crate::behind_the_store::devices_of;
 use crate::harness::eventually;
 use crate::jobs::{Job, watch};
 use crate::loss::cluster_with;
+use crate::syncfs::await_child;
 use crate::workspaces::{hears_all, on_the_worker, processes_of_job_in, worker};
 
 const AS_USER: &str = "setpriv --reuid 4321 --regid 4321 --clear-groups";
@@ -38,18 +40,40 @@ fn a_killed_steps_processes_end_with_it_and_other_steps_and_sidecars_go_on() {
     assert_eq!(sidecar.line(), "alive");
 }
 
+/// Whether an orphan that the job starts through `launcher` ends with a user's killed `deputy run`, which is started through `outside`.
+/// `None` on a kernel without users' jobs.
+fn ends_with_a_users_killed_run(outside: &str, launcher: &str) -> Option<bool> {
+    let cluster = cluster_with("mkdir job; chown 4321 job");
+    hears_all().then(|| {
+        let orphan =
+            format!("sh -c 'echo $(setsid {launcher} sleep 1000 >/dev/null 2>&1 & echo $!); read line'");
+        let script = format!("exec {outside} {AS_USER} deputy run mnt0/job -- {orphan}");
+        let mut job = Job::start(&mut worker(&cluster, &script));
+        let orphan = job.processes();
+        let (has_ended, name) = (watch(&orphan), format!("/proc/{}/comm", orphan[0]));
+        eventually("it has been launched", || fs::read_to_string(&name).unwrap() == "sleep\n");
+        drop(job);
+        eventually("the claim has ended", || fs::write(cluster.mount(1).join("job/f"), "").is_ok());
+        has_ended() || kill_process(orphan[0], Signal::KILL).is_err()
+    })
+}
+
 #[test]
 fn a_users_killed_run_leaves_no_process_to_the_next_job() {
-    let cluster = cluster_with("mkdir job; chown 4321 job");
-    if !hears_all() {
-        return;
-    }
-    let mut job =
-        Job::start(&mut worker(&cluster, &format!("exec {AS_USER} deputy run mnt0/job -- {DETACHED}")));
-    let has_ended = watch(&job.processes());
-    drop(job);
-    eventually("the claim has ended", || fs::write(cluster.mount(1).join("job/f"), "").is_ok());
-    assert!(has_ended());
+    assert_ne!(ends_with_a_users_killed_run("", "env -i"), Some(false));
+}
+
+#[test]
+fn a_users_killed_run_leaves_no_process_that_has_a_limit_on_locks() {
+    assert_ne!(ends_with_a_users_killed_run("", "prlimit --locks=100"), Some(false));
+    assert_ne!(ends_with_a_users_killed_run("prlimit --locks=100", ""), Some(false));
+}
+
+#[test]
+#[should_panic(expected = "known issue: a process without a badge lives on")]
+fn a_users_killed_run_leaves_no_process_that_has_reset_its_limits_and_environment() {
+    let has_ended = ends_with_a_users_killed_run("", "prlimit --locks=100 env -i");
+    assert_eq!(has_ended, Some(true), "known issue: a process without a badge lives on");
 }
 
 #[test]
@@ -231,4 +255,85 @@ fn the_machines_mount_ends_the_claim_of_a_job_that_could_not_wait_for_the_server
     eventually("its daemon has given up", has_ended);
     cluster.revive();
     eventually("the claim has ended", || fs::write(cluster.mount(1).join("job/later"), "").is_ok());
+}
+
+#[test]
+fn a_job_whose_daemon_is_paused_is_put_out_from_its_own_machine() {
+    let cluster = cluster_with("true");
+    let mut old = Job::start(&mut worker(&cluster, "exec deputy run mnt0/job -- sh -c 'echo; read line'"));
+    old.line();
+    let daemon = old.daemon();
+    crate::harness::stop(&[daemon]);
+    let script = "why 'is claimed by' timeout -s KILL 170 deputy run mnt0/job -- true
+        status timeout -s KILL 170 deputy run mnt0/job --force -- sh -c 'echo new >f'
+        timeout -s KILL 170 cat mnt1/job/f";
+    let said = worker(&cluster, script).output().unwrap().stdout;
+    kill_process(daemon, Signal::CONT).unwrap();
+    assert_eq!(String::from_utf8_lossy(&said), "is claimed by\n0\nnew\n");
+    assert_eq!(old.end().0, Some(125));
+    assert_eq!(on_the_worker(&cluster, "cat mnt0/job/f"), "new\n");
+}
+
+#[test]
+#[should_panic(expected = "known issue: the claim outlives its keeper and daemon")]
+fn a_user_runs_a_job_again_after_its_keeper_and_daemon_have_died() {
+    const ISSUE: &str = "known issue: the claim outlives its keeper and daemon";
+    let cluster = cluster_with("mkdir job; chown 4321 job");
+    assert!(hears_all(), "{ISSUE}, on a kernel that has users' jobs");
+    let script = format!("exec {AS_USER} deputy run mnt0/job -- sh -c 'echo; read line'");
+    let mut job = Job::start(&mut worker(&cluster, &script));
+    job.line();
+    let both = processes_of_job_in(&cluster.mount(0).join("job"));
+    let has_ended = watch(&both);
+    crate::harness::stop(&both);
+    both.into_iter().rev().for_each(|it| kill_process(it, Signal::KILL).unwrap());
+    eventually("both have ended", has_ended);
+    assert_eq!(job.end().0, Some(125));
+    let run_again = || on_the_worker(&cluster, "as 4321 deputy run mnt0/job -- echo runs 2>&1 || :");
+    let mut said = String::new();
+    eventually("the dead job's mount has gone", || {
+        said = run_again();
+        said.contains("claimed") || said == "runs\n"
+    });
+    assert_eq!(said, "runs\n", "{ISSUE}");
+}
+
+/// Copies of its descriptors stand for a thread of the daemon that waits for its own answer, and so keeps those open.
+#[test]
+#[should_panic(expected = "known issue: nobody ends the connection")]
+fn a_machines_mount_that_is_killed_with_its_guardian_has_its_connection_ended() {
+    let cluster = cluster_with("true");
+    let [alone, together] = [0, 1].map(|k| {
+        let daemon = cluster.layout.process(deputy_local::Node::Mount(k)).pid().unwrap().unwrap();
+        (Pid::from_raw(daemon).unwrap(), devices_of(daemon))
+    });
+    let guardian = await_child(together.0, |it| {
+        fs::read_to_string(format!("/proc/{it}/cmdline")).is_ok_and(|it| it.contains("deputy-guardian"))
+    });
+    let killed = [together.0, guardian, alone.0];
+    let has_died = watch(&killed);
+    crate::harness::stop(&killed[..2]);
+    // The daemon's end may take its stopped guardian along.
+    killed.into_iter().for_each(|it| _ = kill_process(it, Signal::KILL));
+    eventually("all three have died", has_died);
+    let ends_within = |device, tv_sec| {
+        poll(&mut [PollFd::new(device, PollFlags::empty())], Some(&Timespec { tv_sec, tv_nsec: 0 })) == Ok(1)
+    };
+    eventually("the other guardian has ended its connection", || ends_within(&alone.1[0], 0));
+    assert!(ends_within(&together.1[0], 5), "known issue: nobody ends the connection");
+}
+
+/// The wait allows for the recall timeout and the claim's notice. A listing of the jobs disturbs none.
+#[test]
+#[should_panic(expected = "known issue: a dead job's tree outstays its time")]
+fn a_dead_jobs_kept_tree_goes_though_nobody_asks_for_it() {
+    let cluster = cluster_with("true");
+    let script = "exec deputy run mnt0/job --keep 0s -- sh -c 'touch f; sync f; echo; read line'";
+    let mut job = Job::start(&mut worker(&cluster, script));
+    job.line();
+    kill_process(job.daemon(), Signal::KILL).unwrap();
+    assert_eq!(job.end().0, Some(125));
+    std::thread::sleep(std::time::Duration::from_secs(35));
+    let jobs = deputy_admin::Admin::new(&cluster.description()).unwrap().jobs().unwrap();
+    assert!(jobs.is_empty(), "known issue: a dead job's tree outstays its time");
 }

@@ -2,6 +2,8 @@
 //!
 //! It is the soft limit `RLIMIT_LOCKS`, which the kernel has not heeded since Linux 2.4. A process inherits it whatever becomes of its
 //! parent, session, user, environment and namespaces, and a sidecar has no way to come by it. Anybody can forge one.
+//!
+//! A hard limit can be in its way, and a process can set that limit itself. So a step has its badge in its environment too.
 
 use std::{fs, io};
 
@@ -13,6 +15,7 @@ use crate::visits::JobName;
 /// No limit that is meant as one has this bit.
 const SIGN: u64 = 1 << 62;
 const STEP_BITS: u32 = 30;
+const VARIABLE: &str = "DEPUTY_STEP";
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) struct Badge {
@@ -33,6 +36,11 @@ impl Badge {
 
     pub(super) fn is_of(self, job: JobName) -> bool {
         self.job == job.number()
+    }
+
+    /// Its name and value in a step's environment.
+    pub(super) fn variable(self) -> (&'static str, String) {
+        (VARIABLE, format!("{}-{}", self.job, self.step))
     }
 
     /// Gives it to this process, unless a hard limit is in the way. It neither allocates nor locks.

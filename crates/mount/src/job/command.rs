@@ -67,6 +67,8 @@ impl Launch {
         let Launch { mut command, limits, is_roots, user, filter, terminal } = self;
         let ((terminal, session), supervisor) = (terminal.unzip(), getpid());
         command.env("PWD", path).env(processes::JOB_VARIABLE, job.to_string());
+        let badge = step.map(|step| Badge::of_step(job, step));
+        command.envs(badge.map(Badge::variable));
         let prepare = move || {
             let parent = session.as_ref().map_or(Ok(supervisor), |it| it.begin(supervisor))?;
             // First, so that it moves along into the new namespace. No rename or link crosses from one to the other.
@@ -77,7 +79,7 @@ impl Launch {
             }
             filter.iter().try_for_each(|filter| filter.install(0).map(drop))?;
             limits.impose()?;
-            step.into_iter().try_for_each(|step| Badge::of_step(job, step).wear())?;
+            badge.into_iter().try_for_each(Badge::wear)?;
             user.iter().try_for_each(User::assume)?;
             processes::die_with(parent)
         };

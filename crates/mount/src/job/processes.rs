@@ -41,19 +41,32 @@ pub(super) fn descendants(strangers: &[Pid], daemon: Option<Pid>) -> io::Result<
 /// Those of `job`, whose mounts have the devices `shared` and `claimed`. The whole worker may have the second, and so may a container that
 /// is not the job's.
 pub(super) fn with_mount([shared, claimed]: [DeviceNumber; 2], job: JobName) -> io::Result<Vec<Pid>> {
-    let variable = format!("{JOB_VARIABLE}={job}");
-    let has_variable = |process: Pid| {
-        fs::read(format!("/proc/{process}/environ"))
-            .is_ok_and(|all| all.split(|&byte| byte == 0).any(|it| it == variable.as_bytes()))
-    };
     let has_mount = |&process: &Pid| {
         mounts_of(process).is_ok_and(|table| {
             table.iter().any(|it| it.device == shared)
                 || table.iter().any(|it| it.device == claimed && !table.is_public(it))
-                    && has_variable(process)
+                    && has_variable(process, JOB_VARIABLE, &job.to_string())
         })
     };
     Ok(all_others()?.into_iter().filter(has_mount).collect())
+}
+
+fn has_variable(process: Pid, name: &str, value: &str) -> bool {
+    let variable = format!("{name}={value}");
+    fs::read(format!("/proc/{process}/environ"))
+        .is_ok_and(|all| all.split(|&byte| byte == 0).any(|it| it == variable.as_bytes()))
+}
+
+/// Those of a step that have not ended, and whose user `counts`.
+pub(super) fn of_step(badge: Badge, counts: impl Fn(Uid) -> bool) -> io::Result<Vec<Pid>> {
+    let ((name, value), mut found) = (badge.variable(), Vec::new());
+    for process in all_others()?.into_iter().filter(|&it| user_of(it).is_some_and(&counts)) {
+        let worn = Badge::worn_by(process)?;
+        if worn.map_or_else(|| has_variable(process, name, &value), |it| it == badge) {
+            found.push(process);
+        }
+    }
+    Ok(found)
 }
 
 /// Those that have not ended, and wear a badge that `counts`.

@@ -30,9 +30,8 @@ impl Strays {
     pub(super) fn kill_step(&self, step: u32) -> io::Result<()> {
         let badge = Badge::of_step(self.job, step);
         self.kill(|| {
-            let mut own = processes::with_badge(|it| it == badge)?;
             // A stranger could otherwise keep the job from ending.
-            own.retain(|&it| processes::user_of(it).is_some_and(|user| user.is_root() || user == self.user));
+            let own = processes::of_step(badge, |user| user.is_root() || user == self.user)?;
             Ok(processes::with_descendants(own, None))
         })
     }

@@ -38,6 +38,11 @@ impl Destination {
             let mut components = rest.components();
             let Some(component) = components.next() else { break };
             let (next, after) = (existing.join(component), components.as_path());
+            // The daemon of the job that has it may be paused, and a look would wait for that.
+            if after.components().next().is_none() && public_at(&next).is_some_and(|it| it.mountpoint == next)
+            {
+                break;
+            }
             rest = match fs::symlink_metadata(&next) {
                 Err(error) if error.kind() == ErrorKind::NotFound => break,
                 // Its job has ended.
