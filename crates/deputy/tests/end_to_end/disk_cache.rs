@@ -59,3 +59,24 @@ fn packs_whose_names_come_again_after_a_restore_of_servers_and_store_are_not_tak
     stop_and("");
     assert!(fs::read(cluster.mount(0).join("file")).unwrap() == vec![b'b'; 1 << 20]);
 }
+
+#[test]
+#[should_panic(expected = "known issue: an outer job waits for a stalled daemon")]
+fn an_outer_job_ends_while_an_inner_jobs_daemon_waits_for_the_disk_of_its_cache() {
+    let script = r#"
+        truncate -s 64M image; mkfs.ext4 -q image; mount --mkdir -o loop image disk; mkdir farm; touch farm.log
+        "$0" mount farm --cluster cluster.toml --cache-dir disk/cache --cache-size 10M 2>farm.log & machines=$!
+        trap 'fsfreeze --unfreeze disk || :; kill $machines; wait' EXIT
+        until grep -q 'mounted path' farm.log; do kill -0 $machines; sleep 0.05; done
+        export TOP=$PWD INNER='cat ../input >out; for child in $(cat /proc/$PPID/task/$PPID/children); do
+                grep -qzx job-mount /proc/$child/cmdline && daemon=$child; done
+            until grep -qs percpu_ /proc/$daemon/task/*/stack; do sleep 0.05; done'
+        fsfreeze --freeze disk
+        "$0" run farm/outer -- sh -ec '"$0" run ../inner -- sh -c "$INNER"; touch $TOP/over' "$0" & outer=$!
+        until [[ -e over ]]; do kill -0 $outer; sleep 0.05; done
+        timeout 10 tail --pid $outer -f /dev/null && echo ended || echo waits
+        fsfreeze --unfreeze disk; wait $outer"#;
+    let said =
+        crate::jobs::on_another_machine(&crate::loss::cluster_with("head -c 1M /dev/urandom >input"), script);
+    assert_eq!(said, "ended\n", "known issue: an outer job waits for a stalled daemon");
+}

@@ -264,6 +264,32 @@ END"
     bash(&cluster.mount(0), &script);
 }
 
+/// Counts the daemon's reads, since times depend on the machine. The limit is that of files which stay open.
+#[test]
+#[should_panic(expected = "known issue: each write-back walks all descriptors")]
+fn write_backs_of_closed_files_share_a_walk_of_their_programs_descriptors() {
+    let cluster = TestCluster::up("--shards 1");
+    let daemon = cluster.layout.process(Node::Mount(0)).pid().unwrap().unwrap();
+    let script = format!(
+        "python3 - <<END
+import ctypes as c, os
+libc, others = c.CDLL(None), [os.open('/dev/null', os.O_RDONLY) for _ in range(400)]
+libc.mmap.restype = c.c_void_p
+def map_and_close(name):
+    file = os.open(name, os.O_RDWR | os.O_CREAT); os.ftruncate(file, 1)
+    page = libc.mmap(None, c.c_size_t(1), 3, 1, file, c.c_long(0)); os.close(file)
+    return c.c_void_p(page)
+pages = [map_and_close(str(n)) for n in range(100)]
+reads = lambda: int(open('/proc/{daemon}/io').read().split('syscr:')[1].split()[0])
+before = reads()
+for page in pages: c.memset(page, 1, 1); assert libc.msync(page, c.c_size_t(1), 4) == 0
+print(reads() - before)
+END"
+    );
+    let reads: u32 = bash(&cluster.mount(0), &script).trim().parse().unwrap();
+    assert!(reads < 40_000, "known issue: each write-back walks all descriptors: {reads} reads");
+}
+
 /// A watcher of the file holds the mount's own `open` up.
 #[test]
 #[should_panic(expected = "known issue: a write-back keeps a write lease away")]

@@ -13,7 +13,7 @@ const PRELUDE: &str = r#"
     }
     everywhere() {
         export -f user here lower merged; umask 022
-        mkdir farm local; touch farm.log; "$0" mount farm --xattrs --cluster cluster.toml --cache-size 0 2>farm.log &
+        mkdir farm local; touch farm.log; $launcher "$0" mount farm --xattrs --cluster cluster.toml --cache-size 0 2>farm.log &
         trap 'kill $!; wait' EXIT
         until grep -q 'mounted path' farm.log; do kill -0 $!; sleep 0.05; done
         mount -t tmpfs layers local; mkdir farm/plain
@@ -27,8 +27,21 @@ fn assert_everywhere(lower: &str, merged: &str, expected: &str) {
 }
 
 fn everywhere(lower: &str, merged: &str) -> String {
+    everywhere_through("", lower, merged)
+}
+
+/// What tmpfs and a mount without `CAP_SYS_PTRACE` give. `merged` prints one line.
+fn beside_a_blind_mount(lower: &str, merged: &str) -> [String; 2] {
+    let said = everywhere_through("setpriv --bounding-set -sys_ptrace", lower, merged);
+    [0, 1].map(|place| said.lines().nth(place).unwrap().into())
+}
+
+/// The `launcher` starts the mount.
+fn everywhere_through(launcher: &str, lower: &str, merged: &str) -> String {
     let cluster = TestCluster::up("--mounts 1 --shards 1");
-    let script = format!("{PRELUDE}\nlower() {{ {lower}\n}}\nmerged() {{ {merged}\n}}\neverywhere");
+    let script = format!(
+        "launcher='{launcher}'{PRELUDE}\nlower() {{ {lower}\n}}\nmerged() {{ {merged}\n}}\neverywhere"
+    );
     on_another_machine(&cluster, &script)
 }
 
@@ -110,4 +123,22 @@ subprocess.run(['chmod', '444', f'/proc/{os.getpid()}/fd/{file}'], check=True, c
 try: os.open(f'/proc/self/fd/{file}', os.O_WRONLY); print('opened')
 except PermissionError: print('refused')""#;
     assert_everywhere("true", merged, "refused\n");
+}
+
+#[test]
+#[should_panic(expected = "known issue: a copy-up drops privileges")]
+fn a_copy_up_keeps_a_files_privileges_on_a_mount_that_cannot_see_its_callers() {
+    let lower = "echo old >f; chmod 6755 f; setcap cap_kill+p f";
+    let [on_tmpfs, on_the_mount] = beside_a_blind_mount(lower, "mv f g; echo $(stat -c %a g; getcap g)");
+    assert_eq!(on_tmpfs, "6755 g cap_kill=p");
+    assert_eq!(on_the_mount, on_tmpfs, "known issue: a copy-up drops privileges");
+}
+
+#[test]
+#[should_panic(expected = "known issue: absent capabilities are removed")]
+fn absent_capabilities_cannot_be_removed_on_a_mount_that_cannot_see_its_callers() {
+    let merged = "touch f; setfattr -x security.capability f 2>/dev/null && echo removed || echo absent";
+    let [on_tmpfs, on_the_mount] = beside_a_blind_mount("true", merged);
+    assert_eq!(on_tmpfs, "absent");
+    assert_eq!(on_the_mount, on_tmpfs, "known issue: absent capabilities are removed");
 }

@@ -9,6 +9,7 @@ use std::time::SystemTime;
 use rustix::fs::{MemfdFlags, memfd_create, symlinkat};
 
 use crate::harness::{TestCluster, bash};
+use crate::mapped_pages::fail_on_old_kernels;
 
 fn mtime(path: impl AsRef<Path>) -> SystemTime {
     fs::metadata(path).unwrap().modified().unwrap()
@@ -74,6 +75,23 @@ fn a_file_in_memory_is_no_older_than_one_that_has_just_been_closed_on_a_mount() 
         let later = File::from(memfd_create("later", MemfdFlags::CLOEXEC).unwrap());
         assert!(mtime(&path) <= later.metadata().unwrap().modified().unwrap(), "round {round}");
     }
+}
+
+/// Both must fall into one tick, so it has many rounds.
+#[test]
+fn a_file_in_memory_is_no_older_than_one_that_is_still_open_on_an_old_kernel() {
+    const ISSUE: &str = "known issue: a later local file looks older";
+    let test = || {
+        let cluster = TestCluster::up("--mounts 1");
+        let mut file = File::create(cluster.mount(0).join("file")).unwrap();
+        let time_of = |file: &File| file.metadata().unwrap().modified().unwrap();
+        for _ in 0..20_000 {
+            file.write_all(b"x").unwrap();
+            let later = File::from(memfd_create("later", MemfdFlags::CLOEXEC).unwrap());
+            assert!(time_of(&file) <= time_of(&later), "{ISSUE}");
+        }
+    };
+    fail_on_old_kernels(test, ISSUE);
 }
 
 #[test]

@@ -118,6 +118,23 @@ fn a_spent_ticket_gets_an_echo_only_in_a_store_that_lacks_it() {
     assert!((1..100).any(needs_no_listing));
 }
 
+/// So it is once the collector has deleted the echo of a server that writes no marks.
+#[test]
+#[should_panic(expected = "known issue: an upload lists the tickets")]
+fn an_upload_lists_nothing_though_a_spent_ticket_has_no_echo() {
+    let site = Site::garage();
+    let (stamp, (store, requests)) = (spend_a_ticket(&site), watched(&site));
+    let client = Packs::new(store.clone(), 0);
+    wait(start_upload(&client, pack(1), 10));
+    requests();
+    store.expect_stamp(Some(stamp));
+    wait(start_upload(&client, pack(2), 10));
+    assert!(
+        !requests().iter().any(|it| it.contains("list-type")),
+        "known issue: an upload lists the tickets"
+    );
+}
+
 /// Some requests go to a bucket that has neither marks nor marker.
 #[test]
 fn an_upload_that_looks_for_marks_notices_that_the_address_leads_to_another_bucket_too() {

@@ -8,6 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use deputy_packs::{Packs, ReadError};
 use deputy_proto::{PackId, PackRange};
+use deputy_store::Key;
 
 use crate::gateway::{behind, reply};
 use crate::site::{Site, contents, pack, read, wait};
@@ -37,6 +38,27 @@ fn a_pack_is_called_lost_only_once_listings_have_caught_up() {
     assert!(late.recv_timeout(Duration::from_secs(7)).is_err());
     lags.store(false, SeqCst);
     assert_eq!((wait(late), wait(lost)), (Ok(contents(pack(1), 0, 9000)), Err(ReadError::Gone)));
+}
+
+/// The reader's tracer is listed at once.
+#[test]
+#[should_panic(expected = "known issue: a pack that is listed late is called lost")]
+fn a_pack_is_not_called_lost_though_it_is_listed_long_after_a_later_key() {
+    let (site, lags) = (Site::garage(), Arc::new(AtomicBool::new(true)));
+    site.write_again(pack(1), 9000);
+    let (is_lagging, first_try) = (lags.clone(), Key::first(pack(1)).name());
+    let store = behind(&site, move |request, service| {
+        match request.contains("list-type") && request.contains(&first_try) && is_lagging.load(SeqCst) {
+            true => reply("200 OK", "<ListBucketResult><IsTruncated>false</IsTruncated></ListBucketResult>"),
+            false => service(),
+        }
+    });
+    let reader = Packs::new(store, 0);
+    // The lag lasts until the reader gives up, so that a slow machine does not outlast it.
+    let outcome = read_patiently(&reader, 1).recv_timeout(Duration::from_secs(200));
+    lags.store(false, SeqCst);
+    assert_eq!(read(&site.client(), pack(1), 0, 9000), Ok(()));
+    assert_ne!(outcome, Ok(Err(ReadError::Gone)), "known issue: a pack that is listed late is called lost");
 }
 
 #[test]

@@ -78,4 +78,15 @@ mod tests {
         assert_eq!(clashes(&theirs), [false, true, false, true, true]);
         assert_ne!(ours.pack_base(6), theirs.pack_base(6));
     }
+
+    /// It holds inode numbers of era 3, which this history has issued again, and greets with the name of a later one.
+    #[test]
+    #[should_panic(expected = "known issue: a mount of another history is let in")]
+    fn a_mount_of_another_history_is_refused_though_its_last_era_has_been_skipped() {
+        let (mut ours, mut theirs) = (EraNames::default(), EraNames::default());
+        [3, 6].into_iter().for_each(|era| ours.enter(era, Timestamp(1)));
+        [3, 5].into_iter().for_each(|era| theirs.enter(era, Timestamp(2)));
+        assert!(ours.clashes_with(theirs.name_of(3), 6));
+        assert!(ours.clashes_with(theirs.name_of(5), 6), "known issue: a mount of another history is let in");
+    }
 }

@@ -300,3 +300,30 @@ fn a_job_removes_a_saved_file_without_the_store_though_it_has_written_a_log_outs
     assert!(removes(false));
     assert!(removes(true), "known issue: a removal waits for the other side");
 }
+
+#[test]
+#[should_panic(expected = "known issue: each logged removal takes a sync")]
+fn a_job_removes_saved_files_as_quickly_though_it_logs_each_outside() {
+    let time = |logs: bool| {
+        let mut worker = Worker::new(Edge::Job, true);
+        let [inside, outside] = worker.sides.clone();
+        let prefix = format!("{}/old", inside.dir);
+        let files = prefix.clone();
+        must(&mut worker.world, inside.client, async move |fs| {
+            touch_many(&fs, &files, 100).await.and(fs.syncfs().await)
+        });
+        let log = must(&mut worker.world, outside.client, async |fs| open_old(&fs).await);
+        let began = worker.world.now();
+        for path in (0..100).map(|number| format!("{prefix}{number}")) {
+            worker.discard(writer(1), async move |fs| fs.unlink(&path).await).unwrap();
+            if logs {
+                worker
+                    .run(outside.client, writer(1), async move |fs| fs.append(log, "x").await.unwrap())
+                    .unwrap();
+            }
+        }
+        worker.world.now() - began
+    };
+    let (alone, logged) = (time(false), time(true));
+    assert!(logged < 5 * alone, "known issue: each logged removal takes a sync: {logged:?}, {alone:?}");
+}

@@ -201,3 +201,25 @@ fn a_shared_pack_stays_that_only_an_added_shard_names() {
     let story = catch_unwind(keep_a_shared_pack_only_on_an_added_shard).expect_err("the bug went unnoticed");
     assert!(story.downcast::<String>().unwrap().starts_with("Saved:"));
 }
+
+#[test]
+#[should_panic(expected = "known issue: a running job stays on its shard")]
+fn an_added_shard_takes_a_part_of_a_running_jobs_new_directories() {
+    let (mut world, job, other) = cluster();
+    let build = |world: &mut World, stage: &'static str| {
+        must(world, job, async move |fs| {
+            let mut homes = Vec::new();
+            for dir in (0..50).map(|number| format!("d/job/{stage}{number}")) {
+                fs.mkdir(&dir).await.and(touch_many(&fs, &format!("{dir}/"), 20).await)?;
+                fs.sleep(millis(200)).await;
+                homes.push(fs.touch(&format!("{dir}/last")).await?.origin());
+            }
+            fs.syncfs().await.and(Ok(homes))
+        })
+    };
+    must(&mut world, job, async |fs| fs.mkdir("d/job").await);
+    build(&mut world, "early");
+    grow(&mut world, 1);
+    save_on_the_new_shard(&mut world, (job, other), "a new job's".into());
+    assert!(build(&mut world, "late").contains(&ShardId(1)), "known issue: a running job stays on its shard");
+}
