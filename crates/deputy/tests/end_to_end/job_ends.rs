@@ -310,11 +310,11 @@ fn a_machines_mount_that_is_killed_with_its_guardian_has_its_connection_ended() 
     let guardian = await_child(together.0, |it| {
         fs::read_to_string(format!("/proc/{it}/cmdline")).is_ok_and(|it| it.contains("deputy-guardian"))
     });
-    let killed = [together.0, guardian, alone.0];
+    // The guardian is first, since the daemon's end would wake it.
+    let killed = [guardian, together.0, alone.0];
     let has_died = watch(&killed);
-    crate::harness::stop(&killed[..2]);
-    // The daemon's end may take its stopped guardian along.
-    killed.into_iter().for_each(|it| _ = kill_process(it, Signal::KILL));
+    crate::harness::stop(&[together.0]);
+    killed.into_iter().for_each(|it| kill_process(it, Signal::KILL).unwrap());
     eventually("all three have died", has_died);
     let ends_within = |device, tv_sec| {
         poll(&mut [PollFd::new(device, PollFlags::empty())], Some(&Timespec { tv_sec, tv_nsec: 0 })) == Ok(1)
