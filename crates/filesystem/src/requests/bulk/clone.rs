@@ -13,11 +13,13 @@ use rustc_hash::FxHashMap;
 
 use super::super::copies::share;
 use super::super::pieces::{join, total_length};
-use super::versions::ENTRIES_XATTR;
 use super::walk::Visitor;
 use super::{Bulk, OpenFile};
 use crate::errno::{Errno, Result};
 use crate::host::Host;
+
+/// What a published version of a cache says about itself. No copy gets it.
+pub(super) const ENTRIES_XATTR: &[u8] = b"trusted.deputy.entries";
 
 /// Each inode of a copy, with the size and mtime that it was left with, if it was finished.
 pub(super) type Made = FxHashMap<Ino, Option<(u64, Timestamp)>>;

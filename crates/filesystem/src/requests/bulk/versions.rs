@@ -6,11 +6,9 @@ use deputy_client::{Caller, XattrChange, op};
 use deputy_proto::Ino;
 
 use super::Bulk;
-use super::clone::Cloned;
+use super::clone::{Cloned, ENTRIES_XATTR};
 use crate::errno::Result;
 use crate::host::Host;
-
-pub(super) const ENTRIES_XATTR: &[u8] = b"trusted.deputy.entries";
 
 impl<H: Host> Bulk<'_, H> {
     /// For a copy that is to be published.
