@@ -37,6 +37,7 @@ Each has the problem, what was tried, the numbers and the wrong guesses.
 
 ### Contents
 
+- [A warm index, on a thread of its own](decisions/contents/a-warm-index.md)
 - [A store that has aged, and fewer requests to it](decisions/contents/aged-store.md)
 - [Approving packs, and not samples](decisions/contents/approving-packs.md)
 - [Many small packs as one object](decisions/contents/bundles.md)
@@ -156,22 +157,26 @@ Each has the problem, what was tried, the numbers and the wrong guesses.
 - [A budget for retries, and a beat between servers](decisions/rights/retry-budget.md)
 - [A silent reader keeps its session](decisions/rights/silent-readers.md)
 - [A slow upload is not the holder's failure](decisions/rights/slow-uploads.md)
+- [Tickets: an early grant for a client that holds no name](decisions/rights/tickets.md)
 - [Times that `tar` and `make` compare](decisions/rights/times-that-tools-compare.md)
 - [Upkeep that follows the work](decisions/rights/upkeep.md)
 
 ### Shards
 
 - [Adding shards](decisions/shards/adding-shards.md)
+- [Balancing by the threads' times](decisions/shards/balancing-by-time.md)
 - [The cluster balances itself](decisions/shards/balancing.md)
 - [Bounding what clients can cost a server](decisions/shards/bounding-clients.md)
 - [Changes across shards, answered at once](decisions/shards/changes-across-shards.md)
 - [Connections: what a message costs](decisions/shards/connections.md)
 - [Fewer packets for a change](decisions/shards/fewer-packets.md)
+- [Early grants that pass the verdict on other batches](decisions/shards/grants-that-pass-the-verdict.md)
 - [Taking the shard's leader apart](decisions/shards/leader-parts.md)
 - [Less work for a change](decisions/shards/less-work-for-a-change.md)
 - [A log of decisions](decisions/shards/log-of-decisions.md)
 - [Order across shards](decisions/shards/order-across-shards.md)
 - [Packing inodes and entries](decisions/shards/packed-inodes.md)
+- [Pauses that grow with the round trip](decisions/shards/pauses-by-the-round-trip.md)
 - [Questions go through the log](decisions/shards/questions-through-the-log.md)
 - [Short records, and what a change still costs](decisions/shards/short-records.md)
 - [Spreading directories over shards](decisions/shards/spreading-over-shards.md)
@@ -279,7 +284,7 @@ Each says how it showed, its cause, its fix and its test. [The open ones](../doc
 - [An edited file was lost in a move out of a job](bugs/jobs/edited-file-is-lost-at-an-edge.md)
 - [Another thread's exit left unwritten bytes in a mapping](bugs/jobs/exit-leaves-unwritten-bytes-in-a-page.md)
 - [`--force` lost a dead job's tree to its old `--keep`](bugs/jobs/expiry-during-a-notice.md)
-- [A user has expiry delete files that its sandbox has read-only](bugs/jobs/expiry-passes-a-read-only-mount.md)
+- [A user had expiry delete files that its sandbox had read-only](bugs/jobs/expiry-passes-a-read-only-mount.md)
 - [Expiry removed a file from a tree whose rescue was synced](bugs/jobs/expiry-removes-a-rescued-file.md)
 - [A look that failed counted as a safe answer](bugs/jobs/failed-looks-counted-as-safe.md)
 - [In a job, a failed `rmdir` froze a directory's permissions](bugs/jobs/failed-removal-freezes-permissions.md)
@@ -303,6 +308,7 @@ Each says how it showed, its cause, its fix and its test. [The open ones](../doc
 - [`deputy run` succeeded over work that was on another mount, and unsaved](bugs/jobs/job-succeeds-over-work-elsewhere.md)
 - [Another user's job could type into root's terminal, and had the store's keys](bugs/jobs/job-types-into-roots-terminal.md)
 - [A job that was started below an overlay uploaded into that](bugs/jobs/job-uploads-into-an-overlay.md)
+- [A job's end waited for a right of its own other connection](bugs/jobs/job-waits-for-its-own-connection.md)
 - [A job with `--cache` could not be run again](bugs/jobs/job-with-a-cache-cannot-run-again.md)
 - [A job's `ulimit` killed its daemon](bugs/jobs/jobs-limit-kills-its-daemon.md)
 - [The keeper can miss a caller of syncfs](bugs/jobs/keeper-misses-a-running-caller.md)
@@ -324,6 +330,7 @@ Each says how it showed, its cause, its fix and its test. [The open ones](../doc
 - [A job's move to a second mount lost a synced file](bugs/jobs/move-to-a-second-mount.md)
 - [One moved mount point failed the tree commands all over a worker](bugs/jobs/moved-mount-point-fails-commands.md)
 - [`deputy jobs` left out a job whose directory was moving](bugs/jobs/moving-job-is-not-listed.md)
+- [`mv` between two mounts of one machine could lose a synced file](bugs/jobs/mv-between-two-mounts.md)
 - [A test started its next job while the agent of `--on-loss` still ran](bugs/jobs/next-job-starts-before-the-agent-ends.md)
 - [No job started on a subdirectory's mount after a rename above it](bugs/jobs/no-job-on-a-moved-subdirectory.md)
 - [A sidecar got old answers for good after its job's end](bugs/jobs/old-answers-after-a-jobs-end.md)
@@ -346,6 +353,7 @@ Each says how it showed, its cause, its fix and its test. [The open ones](../doc
 - [A removed seal, and a job that was put out, were still shown](bugs/jobs/removed-trees-are-still-shown.md)
 - [Beside `unpack`, a job's rename moved the wrong file](bugs/jobs/rename-beside-unpack.md)
 - [A kept tree that was renamed away and back was removed](bugs/jobs/renamed-tree-still-expires.md)
+- [A well-timed rename had a job uncover a sandbox's mounts](bugs/jobs/renames-hide-a-mount.md)
 - [Regular restarts put a tree's removal off for good](bugs/jobs/restarts-put-expiry-off.md)
 - [No job started beside a bind mount whose directory had gone](bugs/jobs/retired-bind-mount-stops-jobs.md)
 - [A user's overlay gave root's rights, and a run that was cut short published its cache](bugs/jobs/rights-and-caches-on-a-second-reading.md)
@@ -572,6 +580,7 @@ Each says how it showed, its cause, its fix and its test. [The open ones](../doc
 - [P10: a dead holder and several elections keep a reader waiting (open)](bugs/replication/reader-waits-through-elections.md)
 - [A replaced checkpoint made the disk look smaller](bugs/replication/replaced-checkpoint-shrinks-the-disk.md)
 - [Replicas that differed went on serving](bugs/replication/replicas-that-differ-serve.md)
+- [In a large farm a preferred leader never got the lead](bugs/replication/roll-call-never-ends.md)
 - [A damaged log entry stopped its server when a purge moved it](bugs/replication/rotten-entry-stops-a-purge.md)
 - [A server with a slow disk never got its vote back](bugs/replication/slow-disk-never-votes.md)
 - [A slow disk passed for a quick one every ten seconds](bugs/replication/slow-disk-passes-for-quick.md)
@@ -599,6 +608,7 @@ Each says how it showed, its cause, its fix and its test. [The open ones](../doc
 - [A disk without a stamp undid a restore](bugs/restores/disk-without-a-stamp-undoes-a-restore.md)
 - [The disk cache gave another file's bytes after a restore from before the first start](bugs/restores/first-era-comes-twice.md)
 - [A server that was frozen through a restore stopped the restored cluster](bugs/restores/frozen-server-outlives-a-restore.md)
+- [A full restore let revoked workers back in](bugs/restores/full-restore-undoes-revocations.md)
 - [A clone that an override gave up kept its source for good](bugs/restores/given-up-clone-holds-its-source.md)
 - [The guide's backup and restore could destroy saved data](bugs/restores/guide-backup-destroys-data.md)
 - [Half of a rename outlived `fsck --repair`](bugs/restores/half-a-rename-outlives-the-repair.md)
