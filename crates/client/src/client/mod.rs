@@ -269,7 +269,7 @@ impl Client {
             |shard| !self.recalls.is_empty() || handles.has_any_on(shard) || cache.has_any_from(shard);
         sessions.quieten(rt, at_stake);
         sessions.retire(rt, |shard| self.losses.any() || at_stake(shard));
-        self.base.sessions.shards().for_each(|shard| self.poll_unless_resting(shard));
+        self.base.sessions.greeted_shards().for_each(|shard| self.poll_unless_resting(shard));
         self.base.sessions.mind_home(&mut self.base.rt);
         self.resume_waiters();
     }

@@ -44,7 +44,7 @@ impl Budget {
 
 impl Sessions {
     pub(super) fn is_congested(&mut self, now: Instant) -> bool {
-        let late = self.sessions.iter().filter_map(|it| it.link.late_server(now));
+        let late = self.sessions.iter_greeted().filter_map(|it| it.link.late_server(now));
         if BTreeSet::from_iter(late.filter(|&it| self.budget.has_lately_heard(now, it))).len() > FEW_SERVERS {
             self.budget.congested_until = now + CONGESTED_FOR;
         }

@@ -206,7 +206,7 @@ impl Sessions {
             || (!is_far || rt.now().since(homes.heard_at) >= LONGEST_SILENCE)
                 && homes.doubt.as_ref().is_some_and(|doubt| doubt.tried.contains(&server));
         // After a restart of all servers, the first that is up has most clients. They spread before they have greeted any leader.
-        let is_leaderless = !reaches_leader && !self.sessions.iter().any(|it| it.link.is_attached());
+        let is_leaderless = !reaches_leader && !self.sessions.iter_greeted().any(|it| it.link.is_attached());
         let is_worth_a_move = !is_slow && !is_far && (reaches_leader || is_leaderless);
         if let Some(&first) = homes.order.first().filter(|&&first| first != server && server == homes.home)
             && is_leaderless
@@ -279,10 +279,10 @@ impl Sessions {
         if let Some(first) = self.homes.as_ref().and_then(Homes::successor_if_removed) {
             return self.move_home(rt, first);
         }
-        let latest = self.sessions.iter().map(|it| &it.link).max_by_key(|link| link.answered_at());
+        let latest = self.sessions.iter_greeted().map(|it| &it.link).max_by_key(|link| link.answered_at());
         let round_trip = latest.map(|link| link.round_trip()).unwrap_or_default();
         let (mut owed, mut away) = (self.homes.as_ref().and_then(|homes| homes.asked), Vec::new());
-        for shard in self.shards() {
+        for shard in self.greeted_shards() {
             let Session { link, lease, .. } = &self[shard];
             let renewal = lease.unanswered_since().filter(|_| link.is_attached());
             match (link.server() == home, link.owed_since().into_iter().chain(renewal).min()) {
@@ -341,7 +341,7 @@ impl Sessions {
 
     /// A client that is far away stays where it is, since a move costs it round trips in which it answers no recall.
     fn return_in_time(&mut self, rt: &mut Runtime, away: &[ShardId]) {
-        let is_near = self.sessions.iter().all(|it| it.is_near() || !it.link.is_attached());
+        let is_near = self.sessions.iter_greeted().all(|it| it.is_near() || !it.link.is_attached());
         let Some(homes) = self.homes.as_mut().filter(|_| !self.is_closing) else { return };
         let first = homes.order.first().copied().filter(|&first| first != homes.home);
         if first.is_none() && away.is_empty() {

@@ -26,7 +26,7 @@ impl Sessions {
         let has_answered =
             || self.turned_away_at.get(&link.server()).is_some_and(|&at| now.since(at) < RUNS_FOR);
         let searches = match link.has_long_searched(now) && (link.is_at_named_leader() || has_answered()) {
-            true => self.sessions.iter().filter(|it| it.link.has_long_searched(now)).count() as u32,
+            true => self.sessions.iter_greeted().filter(|it| it.link.has_long_searched(now)).count() as u32,
             false => 0,
         };
         let pause = if searches > FEW_SEARCHES { (GAP * searches).min(MAX_PAUSE) } else { Duration::ZERO };

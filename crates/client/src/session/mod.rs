@@ -196,6 +196,11 @@ impl Sessions {
         (0..self.sessions.len() as u16).map(ShardId)
     }
 
+    /// Those with which it has ever had a session, or asked for one. Timers concern no others.
+    pub(crate) fn greeted_shards(&self) -> impl Iterator<Item = ShardId> + use<> {
+        self.sessions.greeted()
+    }
+
     pub(crate) fn has_shard(&self, shard: ShardId) -> bool {
         usize::from(shard.0) < self.sessions.len()
     }
@@ -222,7 +227,7 @@ impl Sessions {
     }
 
     pub(crate) fn is_any_open(&self) -> bool {
-        self.sessions.iter().any(|session| session.id().is_some())
+        self.sessions.iter_greeted().any(|session| session.id().is_some())
     }
 
     pub(crate) fn is_closing(&self) -> bool {
@@ -287,7 +292,7 @@ impl Sessions {
     }
 
     fn streams(&self) -> impl Iterator<Item = &Stream> {
-        self.sessions.iter().map(Session::stream)
+        self.sessions.iter_greeted().map(Session::stream)
     }
 
     /// Blocks until requests can be sent to `shard`. Opens a session if there is none.
@@ -302,6 +307,7 @@ impl Sessions {
             LinkState::Idle if !self.is_closing && !self.is_disowned && session.id().is_none() => {
                 rt.counters_mut().blocking_round_trips += 1;
                 session.send_hello(rt, &self.greeting);
+                self.sessions.on_greeting(shard);
             }
             _ => {}
         }
@@ -632,13 +638,16 @@ impl Sessions {
     /// The leases from one server are renewed together, in one packet: when one is due, so are those that are half due.
     pub(crate) fn align_renewals(&mut self, now: Instant) {
         let mut aligned = Vec::new();
-        for shard in self.shards() {
+        for shard in self.greeted_shards() {
             let Session { link, lease, .. } = &self[shard];
             let server = link.server();
             if lease.is_due(now) && link.is_attached() && !aligned.contains(&server) {
                 aligned.push(server);
-                let there = self.sessions.filter_mut(|it| it.link.is_using(server));
-                there.for_each(|session| session.lease.renew_early(now));
+                for other in self.greeted_shards() {
+                    if self[other].link.is_using(server) && self[other].lease.is_half_due(now) {
+                        self[other].lease.renew_early(now);
+                    }
+                }
             }
         }
     }
@@ -663,7 +672,7 @@ impl Sessions {
         }
         let server = self[shard].link.server();
         let due = Vec::from_iter(
-            self.shards().filter(|&it| self[it].link.is_using(server) && self[it].may_renew_early(now)),
+            self.greeted_shards().filter(|&it| self[it].link.is_using(server) && self[it].may_renew_early(now)),
         );
         due.iter().for_each(|&it| self[it].lease.renew_early(now));
         due

@@ -25,7 +25,7 @@ impl Sessions {
     /// first shard, whose era the caches go by.
     pub(crate) fn retire(&mut self, rt: &mut Runtime, at_stake: impl Fn(ShardId) -> bool) {
         let quiet_by = rt.now().before(QUIET_SPELLS * self.quiet_after);
-        for shard in self.shards().filter(|&it| it != Ino::ROOT.origin()) {
+        for shard in self.greeted_shards().filter(|&it| it != Ino::ROOT.origin()) {
             let session = &self[shard];
             if matches!(session.lease.duty(), Duty::Quiet { since } if since <= quiet_by)
                 && !session.lease.is_needed_again()
@@ -45,7 +45,7 @@ impl Sessions {
     /// Lets the idle sessions go quiet whose renewals are due, unless anything else is `at_stake` on their shards.
     pub(crate) fn quieten(&mut self, rt: &mut Runtime, at_stake: impl Fn(ShardId) -> bool) {
         let now = rt.now();
-        for shard in self.shards() {
+        for shard in self.greeted_shards() {
             if !self.is_idle(shard, now) || !self[shard].is_in_touch(now) || !self[shard].lease.is_due(now) {
                 continue;
             }
@@ -67,13 +67,13 @@ impl Sessions {
     }
 
     fn sentry(&self) -> Option<ShardId> {
-        self.shards().find(|&shard| self[shard].lease.duty() == Duty::Sentry)
+        self.greeted_shards().find(|&shard| self[shard].lease.duty() == Duty::Sentry)
     }
 
     /// An idle sentry gives way to a session that has to renew anyway. Clients that use all shards alike choose differently.
     fn post_sentry(&mut self, rt: &mut Runtime) -> Option<ShardId> {
         let (now, old) = (rt.now(), self.sentry());
-        let able = self.shards().filter(|&it| self[it].is_in_touch(now) && !self[it].lease.is_quiet());
+        let able = self.greeted_shards().filter(|&it| self[it].is_in_touch(now) && !self[it].lease.is_quiet());
         let new = able.max_by_key(|&it| {
             (!self.is_idle(it, now), Some(it) == old, self.greeting.liking_for(it.0.into()))
         })?;
@@ -102,9 +102,12 @@ impl Sessions {
         let is_guarded = sentry.is_some_and(|it| self[it].is_in_touch(now));
         let silent = sentry.and_then(|it| self[it].link.overdue(now));
         let is_concerned = |it: &Session| silent.is_some() || !is_guarded || it.lease.is_needed_again();
-        for session in
-            self.sessions.filter_mut(|it| it.lease.is_quiet() && it.link.is_attached() && is_concerned(it))
-        {
+        let must_wake = |it: &Session| it.lease.is_quiet() && it.link.is_attached() && is_concerned(it);
+        for shard in self.greeted_shards() {
+            if !must_wake(&self[shard]) {
+                continue;
+            }
+            let session = &mut self[shard];
             if let Some((server, since)) = silent {
                 probe::reached("woke since the sentry had lost touch");
                 session.tell(rt, Request::Attend(Attendance::Astray));

@@ -5,6 +5,7 @@
 
 use std::cell::{Ref, RefCell};
 use std::ops::{Deref, Index, IndexMut};
+use std::sync::Arc;
 
 use deputy_proto::{Instant, ShardId};
 use smallvec::SmallVec;
@@ -18,6 +19,8 @@ pub(crate) type Shards = SmallVec<[ShardId; 8]>;
 #[derive(Default)]
 pub(super) struct Table {
     sessions: Vec<Session>,
+    /// The shards that have ever been greeted, in order. No other session has a lease, a timer or any work.
+    greeted: Arc<[ShardId]>,
     overview: RefCell<Overview>,
 }
 
@@ -87,6 +90,21 @@ impl Table {
     fn overview(&self) -> Ref<'_, Overview> {
         self.overview.borrow_mut().catch_up(&self.sessions);
         self.overview.borrow()
+    }
+
+    pub(super) fn greeted(&self) -> impl Iterator<Item = ShardId> + use<> {
+        let shards = self.greeted.clone();
+        (0..shards.len()).map(move |index| shards[index])
+    }
+
+    pub(super) fn iter_greeted(&self) -> impl Iterator<Item = &Session> {
+        self.greeted.iter().map(|shard| &self.sessions[usize::from(shard.0)])
+    }
+
+    pub(super) fn on_greeting(&mut self, shard: ShardId) {
+        if let Err(at) = self.greeted.binary_search(&shard) {
+            self.greeted = [&self.greeted[..at], &[shard], &self.greeted[at..]].concat().into();
+        }
     }
 
     pub(super) fn dirty_bytes(&self) -> usize {

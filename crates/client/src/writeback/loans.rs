@@ -29,7 +29,7 @@ impl Writeback<'_> {
 
     /// One that awaits holds stays, or a slow keeper could keep a clone from ever getting both.
     pub(crate) fn end_due_loans(&mut self) {
-        for shard in self.sessions.shards() {
+        for shard in self.sessions.greeted_shards() {
             let Some((through, due)) = self.sessions[shard].loan.as_ref().map(|it| (it.id, it.ends_at()))
             else {
                 continue;
