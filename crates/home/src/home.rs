@@ -7,17 +7,23 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use deputy_proto::{
-    Attendance, ConnId, DecodeError, Instant, MAX_SHARDS, Principal, ROUND, ROUTINE_WAIT, Refusal, Reply,
-    Request, RouteNews, ServerId, ShardId, Spaces, decode, decode_next, encode, probe, stable_hash,
+    Attendance, ConnId, DecodeError, Instant, MAX_SHARDS, Principal, Progress, ROUND, ROUTINE_WAIT, Refusal,
+    Reply, Request, RouteNews, ServerId, ShardId, Spaces, decode, decode_next, encode, probe, stable_hash,
 };
 
 use crate::bulletins::{Bulletin, Bulletins, Lead};
 use crate::delays::Delays;
 use crate::mount::{Message, Mount, Route};
+use crate::renewals::Awaited;
 use crate::trunk::{ReplyKind, ToHome, ToLeader};
 
 /// A longer request is forwarded unread. No hello, renewal or ping is as long.
 const SHORT_REQUEST_BYTES: usize = 1024;
+/// With more urgent renewals than this in a tick, they all wait for the next. Mounts whose answers are slow send only urgent ones,
+/// and a packet for each would feed the overload that slows them.
+const URGENT_RENEWALS: usize = 32;
+/// A batch that follows a routine renewal within this time is a *trickle*: nobody waits for it, unless a mark follows.
+const SAME_PACKET: Duration = Duration::from_millis(2);
 const BEAT_TICKS: u32 = 2;
 /// A trunk that has been silent for so long does not count as reaching its server.
 const SILENT_TICKS: u32 = 5;
@@ -84,6 +90,9 @@ pub struct Home {
     mounts: BTreeMap<ConnId, Mount>,
     /// The mounts for which answers to renewals are held, by when those must leave.
     renewals_due: BTreeSet<(Instant, ConnId)>,
+    /// Since the last tick, and whether those before it were too many.
+    urgent_renewals: usize,
+    has_renewing_crowd: bool,
     outputs: VecDeque<Output>,
 }
 
@@ -123,6 +132,8 @@ impl Home {
             targets,
             mounts,
             renewals_due,
+            urgent_renewals: 0,
+            has_renewing_crowd: false,
             outputs,
         }
     }
@@ -174,6 +185,7 @@ impl Home {
     /// Call every [`TICK`](crate::TICK), and then send what has been waiting in the trunks.
     pub fn tick(&mut self, now: Instant) {
         self.ticks += 1;
+        self.has_renewing_crowd = std::mem::take(&mut self.urgent_renewals) > URGENT_RENEWALS;
         self.bulletins.tick(self.delays.opinion(self.id)).into_iter().for_each(|own| self.publish(own));
         self.slow_until.retain(|_, until| *until > self.ticks);
         for server in self.bulletins.slow_servers() {
@@ -252,12 +264,8 @@ impl Home {
                 None
             }
             Some(Request::Hello { sent, .. }) => {
-                mount.routes.insert(shard, Route { hello: sent });
+                mount.routes.insert(shard, Route { hello: sent, renewed_at: None });
                 target
-            }
-            Some(Request::RoutineRenew { sent }) if route.is_some() => {
-                mount.renewals.on_request(now, ROUND + ROUTINE_WAIT, (shard, sent));
-                route
             }
             _ => route,
         };
@@ -265,11 +273,44 @@ impl Home {
         match (server, &request) {
             (None, _) => {}
             (Some(server), None) if self.trunks[&server].is_clogged => self.end_route(id, shard),
-            (Some(server), it) => {
-                self.forward(id, server, frame.to_vec(), it.as_ref().map_or(Urgency::Soon, urgency))
+            (Some(server), request) => {
+                let urgency = self.weigh(now, (id, shard), request.as_ref());
+                self.forward(id, server, frame.to_vec(), urgency)
             }
         }
         Ok(request)
+    }
+
+    /// How soon a request must go on, which is `None` if it is long. The answers to those that wait for the tick are held for one packet.
+    fn weigh(&mut self, now: Instant, (id, shard): (ConnId, ShardId), request: Option<&Request>) -> Urgency {
+        let Some(Mount { routes, renewals, .. }) = self.mounts.get_mut(&id) else { return Urgency::Now };
+        let renewed_at = matches!(request, Some(Request::RoutineRenew { .. })).then_some(now);
+        let earlier =
+            routes.get_mut(&shard).and_then(|route| std::mem::replace(&mut route.renewed_at, renewed_at));
+        if earlier.is_some_and(|at| now.since(at) < SAME_PACKET)
+            && matches!(request, Some(Request::Batch(_) | Request::Handback(_)))
+            && renewals.on_trickle(shard)
+        {
+            return Urgency::NextTick;
+        }
+        renewals.forget_trickle(shard);
+        let sent = match request {
+            Some(&Request::RoutineRenew { sent }) => sent,
+            Some(&Request::Renew { sent, progress: Progress::Done, .. }) => {
+                self.urgent_renewals += 1;
+                if self.urgent_renewals <= URGENT_RENEWALS && !self.has_renewing_crowd {
+                    return Urgency::Now;
+                }
+                sent
+            }
+            Some(Request::Attend(Attendance::Waiting)) => {
+                self.outputs.extend(renewals.release().map(|message| Output::ToMount { mount: id, message }));
+                return Urgency::Now;
+            }
+            _ => return request.map_or(Urgency::Soon, urgency),
+        };
+        renewals.on_request(now, ROUND + ROUTINE_WAIT, (shard, sent));
+        Urgency::NextTick
     }
 
     /// More has come from the mount of a request that is not whole yet.
@@ -310,11 +351,11 @@ impl Home {
         self.pass(id, Message::Own(shard, reply.into()), None);
     }
 
-    fn pass(&mut self, id: ConnId, message: Message, renewal: Option<(ShardId, Instant)>) {
+    fn pass(&mut self, id: ConnId, message: Message, answer: Option<Awaited>) {
         let Some(mount) = self.mounts.get_mut(&id) else { return };
         let was_due = mount.renewals.due();
         mount.uploading_since = None;
-        let messages = mount.renewals.pass(message, renewal);
+        let messages = mount.renewals.pass(message, answer);
         self.outputs.extend(messages.map(|message| Output::ToMount { mount: id, message }));
         if was_due != mount.renewals.due() {
             was_due.into_iter().for_each(|due| _ = self.renewals_due.remove(&(due, id)));
@@ -340,18 +381,17 @@ impl Home {
             }
             ToHome::Closed { mount } => self.on_guest_closed(mount, server),
             ToHome::Reply { mount, kind } => {
-                let (shard, renewal) = match kind {
-                    ReplyKind::ForSession(shard) | ReplyKind::Progress(shard) | ReplyKind::Recall(shard) => {
-                        (Some(shard), None)
-                    }
-                    ReplyKind::Renewed { shard, sent } => (Some(shard), Some((shard, sent))),
+                let (shard, answer) = match kind {
+                    ReplyKind::ForSession(shard) | ReplyKind::Recall(shard) => (Some(shard), None),
+                    ReplyKind::Progress(shard) => (Some(shard), Some(Awaited::Trickle(shard))),
+                    ReplyKind::Renewed { shard, sent } => (Some(shard), Some(Awaited::Lease(shard, sent))),
                     ReplyKind::Other => (None, None),
                 };
                 match shard.is_none_or(|shard| self.route_of(mount, shard) == Some(server)) {
                     true => self.pass(
                         mount,
                         Message::Forwarded { frame: body.to_vec(), can_wait: kind.can_wait() },
-                        renewal,
+                        answer,
                     ),
                     false => probe::reached("a home dropped a reply from a route that had ended"),
                 }
@@ -434,7 +474,8 @@ impl Home {
 
     /// The mount greets again. If its hello found no target, it has been waiting for this.
     fn end_route(&mut self, id: ConnId, shard: ShardId) {
-        if let Some(Route { hello }) = self.mounts.get_mut(&id).and_then(|mount| mount.routes.remove(&shard))
+        if let Some(Route { hello, .. }) =
+            self.mounts.get_mut(&id).and_then(|mount| mount.routes.remove(&shard))
         {
             self.say(id, shard, Reply::NotLeader { leader: None, hello: Some(hello) });
         }
@@ -485,10 +526,9 @@ fn read(mut frame: &[u8]) -> Result<(ShardId, Option<Request>), Refusal> {
 }
 
 fn urgency(request: &Request) -> Urgency {
-    use Request::{Attend, Batch, BatchToVet, Find, Handback, Offer, RoutineRenew, StillUploading};
+    use Request::{Attend, Batch, BatchToVet, Find, Handback, Offer, StillUploading};
     match request {
-        Attend(Attendance::Waiting) => Urgency::Now,
-        RoutineRenew { .. } | Attend(_) | StillUploading { .. } => Urgency::NextTick,
+        Attend(_) | StillUploading { .. } => Urgency::NextTick,
         Batch(_) | BatchToVet(_) | Handback(_) | Find { .. } | Offer { .. } => Urgency::Soon,
         _ => Urgency::Now,
     }

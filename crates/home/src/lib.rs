@@ -28,7 +28,7 @@ pub use self::bulletins::{Bulletin, Lead};
 pub use self::guests::{Guests, Passage};
 pub use self::home::{Home, Output, Urgency};
 pub use self::mount::Message;
-pub use self::renewals::Renewals;
+pub use self::renewals::{Awaited, Renewals};
 pub use self::trunk::{ReplyKind, ToHome, ToLeader};
 
 /// The time between two ticks of a [`Home`] or of [`Guests`]. Both count silence in ticks, so their own pauses do not add to it.

@@ -21,6 +21,8 @@ pub(crate) struct Mount {
 pub(crate) struct Route {
     /// When the latest hello was sent.
     pub(crate) hello: Instant,
+    /// When the latest request on it came, if that was a routine renewal.
+    pub(crate) renewed_at: Option<Instant>,
 }
 
 /// For a mount.

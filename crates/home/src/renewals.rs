@@ -7,10 +7,24 @@ use std::time::Duration;
 
 use deputy_proto::{Instant, ShardId};
 
+/// What a reply may answer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Awaited {
+    /// The renewal that was sent then, by the client's clock.
+    Lease(ShardId, Instant),
+    /// The batch that came right behind that, for which nobody waits either.
+    Trickle(ShardId),
+}
+
+impl Awaited {
+    fn is_lease_from(self, shard: ShardId) -> bool {
+        matches!(self, Awaited::Lease(from, _) if from == shard)
+    }
+}
+
 /// For one connection, which carries messages of type `M`.
 pub struct Renewals<M> {
-    /// Each with when it was sent, by the client's clock.
-    unanswered: Vec<(ShardId, Instant)>,
+    unanswered: Vec<Awaited>,
     due: Option<Instant>,
     held: Vec<M>,
 }
@@ -28,15 +42,27 @@ impl<M> Renewals<M> {
             self.unanswered.clear();
             self.due = Some(now + wait);
         }
-        self.unanswered.retain(|&(other, _)| other != shard);
-        self.unanswered.push((shard, sent));
+        self.unanswered.retain(|it| !it.is_lease_from(shard));
+        self.unanswered.push(Awaited::Lease(shard, sent));
     }
 
-    /// `message` may answer a `renewal`. Returns what to send now, in order.
-    pub fn pass(&mut self, message: M, renewal: Option<(ShardId, Instant)>) -> impl Iterator<Item = M> {
+    /// A batch has followed the renewal for `shard`. Returns whether that is still unanswered, so that the batch may wait with it.
+    pub(crate) fn on_trickle(&mut self, shard: ShardId) -> bool {
+        let may_wait = self.unanswered.iter().any(|it| it.is_lease_from(shard));
+        self.unanswered.extend(may_wait.then_some(Awaited::Trickle(shard)));
+        may_wait
+    }
+
+    /// Another request has come for `shard`, so somebody may be waiting for its batch.
+    pub(crate) fn forget_trickle(&mut self, shard: ShardId) {
+        self.unanswered.retain(|&it| it != Awaited::Trickle(shard));
+    }
+
+    /// `message` may be an `answer`. Returns what to send now, in order.
+    pub fn pass(&mut self, message: M, answer: Option<Awaited>) -> impl Iterator<Item = M> {
         let before = self.unanswered.len();
-        if let Some(renewal) = renewal {
-            self.unanswered.retain(|&it| it != renewal);
+        if let Some(answer) = answer {
+            self.unanswered.retain(|&it| it != answer);
         }
         let may_wait = (1..before).contains(&self.unanswered.len());
         self.held.push(message);
@@ -68,8 +94,8 @@ mod tests {
         renewals
     }
 
-    fn renewed(shard: u16, sent: u64) -> Option<(ShardId, Instant)> {
-        Some((ShardId(shard), Instant(sent)))
+    fn renewed(shard: u16, sent: u64) -> Option<Awaited> {
+        Some(Awaited::Lease(ShardId(shard), Instant(sent)))
     }
 
     #[test]

@@ -50,6 +50,7 @@ use self::lookout::seeker;
 pub use self::output::{Output, Renewal, StoreTest};
 use self::reach::Audience;
 pub use self::reach::Reachability;
+use self::renewals::UrgentRenewals;
 use self::timer::{Clock, Timer, TimerTable};
 pub use self::view::ShardView;
 
@@ -85,6 +86,7 @@ pub struct Liveness {
     doomed: BTreeSet<SessionId>,
     /// How long requests wait in the server before they get to the leader.
     queue_wait: Duration,
+    urgent_renewals: UrgentRenewals,
 }
 
 impl Liveness {
@@ -104,6 +106,7 @@ impl Liveness {
             roll: Roll::default(),
             doomed: BTreeSet::new(),
             queue_wait: Duration::ZERO,
+            urgent_renewals: UrgentRenewals::default(),
         };
         for session in shard.sessions() {
             let deadline = shard.recall_timer(session).map(|timer| timer.deadline);

@@ -11,7 +11,24 @@ use crate::output::{Output, Renewal};
 use crate::timer::Timer;
 use crate::view::ShardView;
 
+/// So many urgent renewals between two heartbeats make a crowd.
+const CROWD: usize = 5;
+
+/// An urgent renewal gets an entry of its own. But clients whose answers are slow send only urgent ones, and their entries would feed
+/// the overload that slows them. So in a crowd they wait for a heartbeat, as routine ones do. A holder's under a recall never does.
+#[derive(Default)]
+pub(crate) struct UrgentRenewals {
+    /// Since the last heartbeat.
+    count: usize,
+    is_crowd: bool,
+}
+
 impl Liveness {
+    /// Heartbeats are about to leave.
+    pub fn on_heartbeat(&mut self) {
+        self.urgent_renewals = UrgentRenewals { count: 0, is_crowd: self.urgent_renewals.count >= CROWD };
+    }
+
     /// The log has welcomed `session`, which may be new. Call before the shard moves it to `conn`. Returns its lease.
     pub fn on_greeted(&mut self, conn: ConnId, session: SessionId, shard: &impl ShardView) -> Duration {
         let now = self.clock.now();
@@ -39,7 +56,7 @@ impl Liveness {
     pub(crate) fn on_renewal(
         &mut self,
         now: Instant,
-        renewal: Renewal,
+        mut renewal: Renewal,
         progress: Progress,
         shard: &impl ShardView,
     ) {
@@ -52,6 +69,10 @@ impl Liveness {
         }
         if let Some(session) = shard.session_on(renewal.conn) {
             self.expect(session);
+            if !renewal.is_routine && shard.recall_timer(session).is_none() {
+                self.urgent_renewals.count += 1;
+                renewal.is_routine = self.urgent_renewals.is_crowd;
+            }
             self.outputs.push_back(Output::Prove { session, renewal });
             self.on_progress(session, (progress, renewal.distance), shard);
         }

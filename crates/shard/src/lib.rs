@@ -28,6 +28,7 @@ mod shard;
 mod state;
 mod status;
 mod surveys;
+mod trickles;
 mod unchecked;
 
 pub use audit::Capture;

@@ -48,7 +48,7 @@ impl Pacer {
             self.senders.insert(conn);
             self.requests = self.requests.saturating_add(1);
         }
-        self.renewals += usize::from(matches!(request, Request::RoutineRenew { .. }));
+        self.renewals += usize::from(matches!(request, Request::Renew { .. } | Request::RoutineRenew { .. }));
     }
 
     pub(crate) fn on_relay(&mut self) {

@@ -26,6 +26,10 @@ use crate::pacer::Pacer;
 use crate::state::{ApplyError, Events, Snapshot, State, Survey};
 use crate::status::{self, Leftovers, Obstacle, SessionStatus, Status};
 use crate::surveys::Surveys;
+use crate::trickles::Trickles;
+
+/// The answers to the trickles of one heartbeat leave together, as those of a shard with this beat would.
+const TRICKLES_BEAT: Duration = Duration::from_millis(32);
 
 /// Feed it requests, notes, ticks and committed entries. After each round of input, call
 /// [`propose`](Shard::propose) and [`poll_output`](Shard::poll_output) until they return `None`.
@@ -47,6 +51,7 @@ pub struct Shard {
     outbox: Outbox,
     name_waits: NameWaits,
     pacer: Pacer,
+    trickles: Trickles,
     is_between_beats: bool,
     audits: Audits,
     doubt: Doubt,
@@ -81,6 +86,7 @@ impl Shard {
             outbox: Outbox::default(),
             name_waits: NameWaits::default(),
             pacer: Pacer::default(),
+            trickles: Trickles::default(),
             is_between_beats: false,
             audits: Audits::default(),
             doubt: Doubt::default(),
@@ -156,6 +162,8 @@ impl Shard {
         self.lookout.on_leader_changed();
         if let Some(former) = self.leader.take() {
             self.fill_outbox();
+            // Their senders are told to greet the next leader, and send them again.
+            self.trickles = Trickles::default();
             self.outbox.on_resigned();
             former.resign(leader, &mut self.outputs);
             self.state.end_surveys();
@@ -169,6 +177,25 @@ impl Shard {
         if let Some(id) = query_for_name(&request).filter(|_| self.leader.is_some()) {
             self.name_waits.on_query(now, conn, id);
         }
+        self.release_trickle(conn);
+        let may_wait = || self.leader.as_ref().is_some_and(|leader| leader.may_keep_waiting(conn));
+        if let Some(request) = self.trickles.offer((conn, who), request, may_wait) {
+            self.take_request(now, conn, who, request);
+        }
+    }
+
+    fn release_trickle(&mut self, conn: ConnId) {
+        if let Some((who, request)) = self.trickles.release(conn) {
+            self.take_request(self.latest_time(), conn, who, request);
+        }
+    }
+
+    /// The latest that its leader has been told.
+    fn latest_time(&self) -> Instant {
+        self.leader.as_ref().map(Leader::real_time).unwrap_or_default()
+    }
+
+    fn take_request(&mut self, now: Instant, conn: ConnId, who: Principal, request: Request) {
         let reply = match (&mut self.leader, &request) {
             (_, Request::Ping) => Some(Reply::Pong),
             // No leader would welcome it.
@@ -322,6 +349,7 @@ impl Shard {
     }
 
     pub fn on_disconnect(&mut self, conn: ConnId) {
+        self.release_trickle(conn);
         if let Some(leader) = &mut self.leader {
             leader.on_disconnect(conn, &self.state, &mut self.outputs);
         }
@@ -496,6 +524,11 @@ impl Shard {
     /// Heartbeats are about to leave, so a confirmation would cost nothing.
     pub fn on_heartbeat(&mut self) {
         self.leader.iter_mut().for_each(Leader::on_heartbeat);
+        let now = self.latest_time();
+        for (conn, (who, request)) in self.trickles.on_heartbeat() {
+            self.take_request(now, conn, who, request);
+            self.outbox.pace(now, TRICKLES_BEAT, true);
+        }
     }
 
     /// Whether to have a majority confirm, without a write to the log, that this replica still leads.

@@ -2,10 +2,11 @@
 //!
 //! In a crowd, homes and leaders keep batches, handbacks, questions for the index and the replies to those for a moment, to share
 //! packets. While a sync waits, a *mark* follows such requests to each shard, and ends those pauses. It changes nothing but timing.
+//! A trickle may be kept for longer, so one follows that while any call, recall or unlock waits (`session/trickle.rs`).
 
-use deputy_proto::{Attendance, Request, ShardId};
+use deputy_proto::{Attendance, Request, ShardId, probe};
 
-use super::Client;
+use super::{Base, Client};
 use crate::api::{Event, SyncStage};
 use crate::calls::Syncing;
 
@@ -38,6 +39,13 @@ impl Client {
 
     /// For when all other events have been polled, so that one mark follows all of a shard's requests.
     pub(super) fn next_mark(&mut self) -> Option<Event> {
+        let Base { rt, sessions, handles, .. } = &mut self.base;
+        let is_awaited =
+            || !self.calls.is_empty() || !self.recalls.is_empty() || handles.lock_line().has_unlocks();
+        for shard in sessions.take_trickling(rt.now(), is_awaited) {
+            probe::reached("hurried a trickle");
+            self.due_marks.extend((!self.due_marks.contains(&shard)).then_some(shard));
+        }
         while let Some(shard) = self.due_marks.pop() {
             self.base.sessions.send_if_attached(
                 &mut self.base.rt,

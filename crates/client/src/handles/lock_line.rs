@@ -102,6 +102,10 @@ impl LockLine {
         self.unlocks().filter(|unlock| unlock.ino.origin() == shard).map(|unlock| unlock.frees).sum()
     }
 
+    pub(crate) fn has_unlocks(&self) -> bool {
+        !self.unlocks.is_empty()
+    }
+
     pub(crate) fn has_unlock_on(&self, ino: Ino) -> bool {
         self.unlocks().any(|unlock| unlock.ino == ino)
     }

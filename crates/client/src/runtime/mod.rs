@@ -23,6 +23,8 @@ pub(crate) struct Runtime {
     events: VecDeque<Event>,
     waiters: WaitQueue,
     counters: Counters,
+    /// Until when any of the client's streams is steady.
+    steady_until: Instant,
 }
 
 impl Runtime {
@@ -39,6 +41,14 @@ impl Runtime {
             self.starvation.note(self.now.instant, due, now.instant);
         }
         self.now = now;
+    }
+
+    pub(crate) fn steady_until(&self) -> Instant {
+        self.steady_until
+    }
+
+    pub(crate) fn set_steady_until(&mut self, time: Instant) {
+        self.steady_until = time;
     }
 
     /// For how long this client has lately been unable to run.

@@ -89,6 +89,12 @@ impl Lease {
         self.is_due(now + self.renewal_interval / 2)
     }
 
+    /// Whether a request that leaves now should take the renewal along, if the one before it left a `gap` earlier. A busy client
+    /// will soon send another, so it renews hardly more often than an idle one.
+    pub(super) fn is_nearly_due(&self, now: Instant, gap: Duration) -> bool {
+        self.is_due(now + gap.saturating_mul(2).clamp(self.renewal_interval / 8, self.renewal_interval / 2))
+    }
+
     /// Whether a renewal that is sent now can wait a moment for its answer.
     pub(super) fn is_routine(&self, now: Instant) -> bool {
         !self.is_hurried && self.is_confirmed() && self.expires_at.since(now) >= 8 * ROUTINE_WAIT

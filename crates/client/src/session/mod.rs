@@ -26,6 +26,7 @@ mod residences;
 mod shard_session;
 mod spaces;
 mod table;
+mod trickle;
 mod txns;
 
 use std::collections::BTreeMap;
@@ -50,6 +51,7 @@ pub(crate) use self::queries::{OpenQuery, Queries, Subject};
 use self::residences::Residences;
 pub(crate) use self::shard_session::Session;
 use self::table::{Shards, Table};
+use self::trickle::Trickles;
 use crate::api::{Config, Event, FsError};
 use crate::runtime::{OpResult, Runtime, Ticket, Wait};
 use crate::stream::{IndexView, SLOW_UPLOAD, Stream, Upload};
@@ -78,6 +80,9 @@ pub(crate) struct Sessions {
     budget: Budget,
     greeting: Greeting,
     quiet_after: Duration,
+    trickles: Trickles,
+    /// When a request that a renewal could go with last left for each server, and the gap before it.
+    departures: BTreeMap<ServerId, (Instant, Duration)>,
     /// How many dirty bytes all streams together may have, and how many while the object store is slow.
     max_dirty_bytes: usize,
     max_dirty_bytes_when_slow: usize,
@@ -176,6 +181,8 @@ impl Sessions {
             budget: Budget::default(),
             greeting,
             quiet_after: config.quiet_after,
+            trickles: Trickles::default(),
+            departures: BTreeMap::new(),
             max_dirty_bytes: config.max_backlog_bytes.max(1),
             max_dirty_bytes_when_slow: config.batch_bytes,
             work_count: 0,
@@ -545,6 +552,7 @@ impl Sessions {
             false => session.link.on_reply(),
         }
         if asks_for_something(&reply) {
+            self.trickles.hurry();
             session.lease.wake(rt.now());
             rt.set_timer(session.lease.renew_at());
         }
@@ -652,8 +660,16 @@ impl Sessions {
         }
     }
 
+    /// How long before the requests that leave `now` the last one left for `server`, other than renewals and pings.
+    pub(crate) fn gap_before(&self, now: Instant, server: ServerId) -> Duration {
+        self.departures
+            .get(&server)
+            .map_or(Duration::MAX, |&(at, gap)| if at == now { gap } else { now.since(at) })
+    }
+
     /// A request is leaving for `shard`. Returns the sessions whose renewals are now due, to share its packet.
     pub(crate) fn on_leaving(&mut self, now: Instant, shard: ShardId, request: &Request) -> Vec<ShardId> {
+        self.note_trickle(now, shard, request);
         if matches!(
             request,
             Request::Renew { .. }
@@ -667,12 +683,19 @@ impl Sessions {
             return Vec::new();
         }
         self[shard].lease.wake(now);
-        if !self[shard].may_renew_early(now) || !self[shard].lease.is_confirmed() {
+        let server = self[shard].link.server();
+        let gap = self.gap_before(now, server);
+        self.departures.insert(server, (now, gap));
+        let session = &self[shard];
+        if !session.may_renew_early(now)
+            || !session.lease.is_nearly_due(now, gap)
+            || !session.lease.is_confirmed()
+        {
             return Vec::new();
         }
-        let server = self[shard].link.server();
         let due = Vec::from_iter(
-            self.greeted_shards().filter(|&it| self[it].link.is_using(server) && self[it].may_renew_early(now)),
+            self.greeted_shards()
+                .filter(|&it| self[it].link.is_using(server) && self[it].may_renew_early(now)),
         );
         due.iter().for_each(|&it| self[it].lease.renew_early(now));
         due

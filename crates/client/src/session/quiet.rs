@@ -73,7 +73,8 @@ impl Sessions {
     /// An idle sentry gives way to a session that has to renew anyway. Clients that use all shards alike choose differently.
     fn post_sentry(&mut self, rt: &mut Runtime) -> Option<ShardId> {
         let (now, old) = (rt.now(), self.sentry());
-        let able = self.greeted_shards().filter(|&it| self[it].is_in_touch(now) && !self[it].lease.is_quiet());
+        let able =
+            self.greeted_shards().filter(|&it| self[it].is_in_touch(now) && !self[it].lease.is_quiet());
         let new = able.max_by_key(|&it| {
             (!self.is_idle(it, now), Some(it) == old, self.greeting.liking_for(it.0.into()))
         })?;

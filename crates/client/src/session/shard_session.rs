@@ -135,7 +135,7 @@ impl Session {
             self.lease.note_use(rt.now());
             // A steady trickle shares a packet and a commit with each renewal. So a client that trickles changes to
             // many shards costs little more than an idle one.
-            let is_steady = self.link.is_attached() && rt.now() < self.steady_until;
+            let is_steady = self.link.is_attached() && self.is_steady(rt);
             let at = if is_steady {
                 self.lease.renew_at().min(rt.now() + LONGEST_TRICKLE.max(self.linger))
             } else {
@@ -179,13 +179,15 @@ impl Session {
     }
 
     /// Whether to flush now, since a packet is leaving in any case. A temporary file's bytes wait for it to be removed.
-    pub(crate) fn take_ride(&mut self, now: Instant) -> bool {
+    /// The server's last request left a `gap` earlier.
+    pub(crate) fn take_ride(&mut self, rt: &mut Runtime, gap: Duration) -> bool {
+        let now = rt.now();
         let rides = match self.stream.writes_linger_until() {
             Some(_) => self.stream.is_ripe_for_a_ride(now),
-            None => now < self.steady_until && self.lease.is_half_due(now),
+            None => self.is_steady(rt) && self.lease.is_nearly_due(now, gap),
         };
         if rides {
-            self.steady_until = now + STEADY_FOR;
+            self.stay_steady(rt);
         }
         rides
     }
@@ -198,8 +200,19 @@ impl Session {
     }
 
     /// After a sync, the next batch lingers only briefly again.
-    pub(crate) fn end_steady_flow(&mut self) {
+    pub(crate) fn end_steady_flow(&mut self, rt: &mut Runtime) {
         self.steady_until = Instant::default();
+        rt.set_steady_until(Instant::default());
+    }
+
+    /// All streams of a mount with a home share their packets, so each is steady while any is.
+    fn is_steady(&self, rt: &Runtime) -> bool {
+        rt.now() < if self.has_home { rt.steady_until() } else { self.steady_until }
+    }
+
+    fn stay_steady(&mut self, rt: &mut Runtime) {
+        self.steady_until = rt.now() + STEADY_FOR;
+        rt.set_steady_until(self.steady_until);
     }
 
     /// The stream that `pack` belongs to, unless its session is over.
@@ -460,7 +473,9 @@ impl Session {
         // A client that hears no replies must not keep its session alive. A distant one has several under way.
         if self.lease.is_confirmed() || self.link.is_hearing(rt.now()) && self.lease.may_overlap(rt.now()) {
             let (sent, distance) = (rt.now(), self.link.distance());
-            let is_awaited = self.stream.writes_linger_until().or(self.flush_at).is_some_and(|at| at <= sent);
+            // The batch of a steady stream leaves with the renewal. Any other waits for its answer.
+            let is_awaited = !self.is_steady(rt)
+                && self.stream.writes_linger_until().or(self.flush_at).is_some_and(|at| at <= sent);
             let is_routine =
                 progress == Progress::Done && self.is_near() && !is_awaited && self.lease.is_routine(sent);
             self.lease.on_requested(sent, is_routine);
@@ -643,8 +658,8 @@ impl Session {
             rt.set_timer(self.flush_at.unwrap_or(due).min(due));
             return false;
         }
-        if now < self.steady_until || self.lease.was_confirmed_since(due) {
-            self.steady_until = now + STEADY_FOR;
+        if self.is_steady(rt) || self.lease.was_confirmed_since(due) {
+            self.stay_steady(rt);
             return true;
         }
         if self.link.is_attached() && !self.lease.was_requested_since(due) {

@@ -9,11 +9,12 @@ impl Writeback<'_> {
     /// A request is leaving for `server`.
     pub(crate) fn send_riders(&mut self, server: ServerId) {
         let now = self.rt.now();
+        let gap = self.sessions.gap_before(now, server);
         for shard in self.sessions.unflushed() {
             if !self.sessions[shard].has_anything_for(server) || self.sessions.is_in_txn(shard) {
                 continue;
             }
-            if self.sessions[shard].take_ride(now) {
+            if self.sessions[shard].take_ride(self.rt, gap) {
                 probe::reached("sent a batch along with another request");
                 self.flush(shard);
                 // That may have woken calls.

@@ -130,3 +130,57 @@ fn what_a_mount_says_that_it_is_waiting_for_is_kept_in_neither_direction() {
     let progress = ReplyKind::Progress(SHARD);
     assert_eq!([progress, progress.awaited()].map(ReplyKind::can_wait), [true, false]);
 }
+
+/// Of the requests that have come out.
+fn urgencies(home: &mut Home) -> Vec<Urgency> {
+    let urgency = |output| match output {
+        Output::ToLeader { header: ToLeader::Request { .. }, urgency, .. } => Some(urgency),
+        _ => None,
+    };
+    std::iter::from_fn(|| home.poll_output()).filter_map(urgency).collect()
+}
+
+fn reply_of_kind(home: &mut Home, kind: ReplyKind, text: &str) {
+    home.on_frame(Instant(0), OLD, ToHome::Reply { mount: MOUNT, kind }, text.as_bytes());
+}
+
+#[test]
+fn a_batch_in_the_packet_of_a_routine_renewal_waits_with_it_and_they_are_answered_together() {
+    for is_marked in [false, true] {
+        let (home, sent) = (&mut home(), Instant(5));
+        [Request::RoutineRenew { sent }, batch(1)].into_iter().for_each(|it| send(home, SHARD, it));
+        assert_eq!(urgencies(home), [Urgency::NextTick; 2]);
+        reply_of_kind(home, ReplyKind::Renewed { shard: SHARD, sent }, "renewed");
+        assert_eq!(said(home), [""; 0]);
+        if is_marked {
+            send(home, SHARD, Request::Attend(Attendance::Waiting));
+            assert_eq!(said(home), ["renewed", "to 1: request"]);
+        }
+        reply_of_kind(home, ReplyKind::Progress(SHARD), "saved");
+        assert_eq!(said(home), ["renewed", "saved"][usize::from(is_marked)..]);
+    }
+}
+
+#[test]
+fn a_batch_that_comes_later_than_a_routine_renewal_does_not_wait_for_the_tick() {
+    let home = &mut home();
+    send(home, SHARD, Request::RoutineRenew { sent: Instant(5) });
+    home.on_request(Instant(0) + SAME_PACKET, MOUNT, &encode(&(SHARD, batch(1)))).unwrap();
+    assert_eq!(urgencies(home), [Urgency::NextTick, Urgency::Soon]);
+}
+
+#[test]
+fn urgent_renewals_wait_for_the_tick_while_they_are_a_crowd_unless_they_report_on_a_recall() {
+    let home = &mut home();
+    let mut at_once = |count, progress| {
+        home.tick(Instant(0));
+        let renewal = Request::Renew { sent: Instant(0), progress, distance: deputy_proto::Distance::Near };
+        (0..count).for_each(|_| send(home, SHARD, renewal.clone()));
+        urgencies(home).iter().filter(|&&it| it == Urgency::Now).count()
+    };
+    assert_eq!(
+        [100, 100, 1, 1, 100].map(|count| at_once(count, Progress::Done)),
+        [URGENT_RENEWALS, 0, 0, 1, URGENT_RENEWALS]
+    );
+    assert_eq!(at_once(100, Progress::Uploading { age: Duration::ZERO, bytes: 1 }), 100);
+}

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
 
-use deputy_home::{Home, Renewals};
+use deputy_home::{Awaited, Home, Renewals};
 use deputy_net::{Link, LinkError, Scratch, ToClient, ToServer, Traffic};
 use deputy_proto::{
     AWAITED_FOR, Attendance, CertificateName, EarlyGrant, Instant, MAX_REQUEST_BYTES, Principal,
@@ -239,7 +239,7 @@ impl Connection {
     pub(super) fn send(&mut self, message: ToClient) {
         if let (Wire::Socket { link, .. }, None) = (&mut self.wire, self.lingering) {
             let renewal = match message {
-                ToClient::Reply(shard, Reply::Renewed { sent, .. }) => Some((shard, sent)),
+                ToClient::Reply(shard, Reply::Renewed { sent, .. }) => Some(Awaited::Lease(shard, sent)),
                 _ => None,
             };
             self.renewals.pass(message, renewal).for_each(|message| link.send(&message));

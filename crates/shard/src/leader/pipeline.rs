@@ -71,6 +71,10 @@ impl Pipeline {
         self.unproposed.insert(session, renewal);
     }
 
+    pub(super) fn has_unproposed(&self, session: SessionId) -> bool {
+        self.unproposed.contains_key(&session)
+    }
+
     pub(super) fn on_heartbeat(&mut self) {
         self.is_beating = true;
     }

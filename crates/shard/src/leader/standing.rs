@@ -59,6 +59,18 @@ impl Leader {
 
     pub(crate) fn on_heartbeat(&mut self) {
         self.pipeline.on_heartbeat();
+        self.liveness.on_heartbeat();
+    }
+
+    pub(crate) fn real_time(&self) -> Instant {
+        self.liveness.real_time()
+    }
+
+    /// Whether the session on `conn` has a renewal that waits for the next heartbeat, and owes no answer to a recall.
+    pub(crate) fn may_keep_waiting(&self, conn: ConnId) -> bool {
+        self.clients
+            .session_on(conn)
+            .is_some_and(|it| self.pipeline.has_unproposed(it) && self.arbiter.recalls().timer(it).is_none())
     }
 
     pub(crate) fn begin_confirmation(&mut self, now: Instant) -> bool {

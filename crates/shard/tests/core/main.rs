@@ -20,3 +20,4 @@ mod sharing;
 mod slow_routes;
 mod small_writes;
 mod space;
+mod trickles;

@@ -53,6 +53,7 @@ mod spreading;
 mod stored_once;
 mod tickets;
 mod transactions;
+mod trickles;
 mod upgrades;
 mod waits;
 mod wakeups;
