@@ -8,6 +8,7 @@ mod feed;
 mod gathering;
 mod guests;
 mod home;
+mod stamps;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::ErrorKind;
@@ -251,7 +252,13 @@ impl Worker {
                 (None, _) => {}
             },
             Mail::Room(shard) => self.feeds[usize::from(shard.0)].is_owed_a_turn = true,
-            Mail::Store(news) => (0..self.connections.capacity()).for_each(|slot| self.tell(slot, news)),
+            Mail::Store(news) => {
+                for slot in 0..self.connections.capacity() {
+                    if self.connections.get_mut(slot).is_some_and(|it| !it.stamps.keep(news)) {
+                        self.tell(slot, news);
+                    }
+                }
+            }
             Mail::Roster(roster) => {
                 self.roster = roster;
                 self.home.iter_mut().for_each(|home| home.follow_roster(&self.shared));

@@ -18,6 +18,7 @@ use deputy_shard::ConnId;
 
 use super::feed::Feed;
 use super::gathering::Gathering;
+use super::stamps::Stamps;
 use crate::budget::Reservation;
 use crate::formats::{Formats, Registration};
 use crate::revocations::Bar;
@@ -43,6 +44,7 @@ pub(super) struct Connection {
     pub(super) listed_to_read: bool,
     pub(super) listed_to_flush: bool,
     pub(super) gathering: Gathering,
+    pub(super) stamps: Stamps,
     /// Its client has said that it is waiting, so until then no reply is kept to share a packet.
     pub(super) awaits_until: Instant,
     shards: BTreeMap<ShardId, PerShard>,
@@ -92,6 +94,7 @@ impl Connection {
             listed_to_read: false,
             listed_to_flush: false,
             gathering: Gathering::default(),
+            stamps: Stamps::default(),
             awaits_until: Instant::default(),
             shards: BTreeMap::new(),
             held_bytes: 0,
@@ -148,6 +151,7 @@ impl Connection {
                 Some(home) => (None, home.on_request(now(), self.id, frame)?),
                 None => read_frame(frame).map(|(shard, request)| (Some(shard), Some(request)))?,
             };
+            self.stamps.on_request(request.as_ref());
             if let Some(shard) = shard.filter(|&it| check_shard(it, feeds).is_err()) {
                 // A restore may have taken it away. Only the first shard can tell the client so, and that needs this connection.
                 match request {
@@ -242,13 +246,17 @@ impl Connection {
                 ToClient::Reply(shard, Reply::Renewed { sent, .. }) => Some(Awaited::Lease(shard, sent)),
                 _ => None,
             };
-            self.renewals.pass(message, renewal).for_each(|message| link.send(&message));
+            for message in self.renewals.pass(message, renewal) {
+                self.stamps.tell(link);
+                link.send(&message);
+            }
         }
     }
 
     /// Sends a frame that a leader's server has encoded.
     pub(super) fn forward(&mut self, frame: &[u8]) {
         if let (Wire::Socket { link, .. }, None) = (&mut self.wire, self.lingering) {
+            self.stamps.tell(link);
             link.send_with_body(&(), frame);
         }
     }
@@ -259,6 +267,7 @@ impl Connection {
 
     pub(super) fn release_renewals(&mut self) {
         if let Wire::Socket { link, .. } = &mut self.wire {
+            self.stamps.tell(link);
             self.renewals.release().for_each(|message| link.send(&message));
         }
     }
