@@ -30,9 +30,7 @@ impl Sessions {
             false => 0,
         };
         let pause = if searches > FEW_SEARCHES { (GAP * searches).min(MAX_PAUSE) } else { Duration::ZERO };
-        let is_newcomer = self[shard].id().is_none() && !self.is_any_open();
         self[shard].link.set_pause(pause);
-        self[shard].link.set_newcomer(is_newcomer);
     }
 }
 
