@@ -277,13 +277,18 @@ impl Liveness {
     /// An entry has shown that this replica still leads.
     pub fn on_applied(&mut self, now: Instant, shard: &impl ShardView) {
         if self.wait(now, shard) >= LONG_WAIT {
-            self.audience.keep_alive(now, &mut self.timers, &mut self.outputs);
+            self.audience.keep_alive(
+                now,
+                |conn| shard.session_on(conn).is_some(),
+                &mut self.timers,
+                &mut self.outputs,
+            );
         }
     }
 
     /// Heartbeats have shown the same, while the log is slow.
     pub fn on_confirmed(&mut self, now: Instant) {
-        self.audience.keep_alive(now, &mut self.timers, &mut self.outputs);
+        self.audience.keep_alive(now, |_| false, &mut self.timers, &mut self.outputs);
     }
 
     /// Every connection that has sent this leader anything, and the time in its latest hello.

@@ -214,10 +214,21 @@ impl Audience {
     }
 
     /// Tells clients that this is still the leader, so that they wait for its slow log or long queue instead of starting over.
-    pub(crate) fn keep_alive(&mut self, now: Instant, timers: &mut TimerTable, out: &mut VecDeque<Output>) {
+    /// One that has just renewed, and `gets_answer` to that, needs no more. Those are most of a large crowd.
+    pub(crate) fn keep_alive(
+        &mut self,
+        now: Instant,
+        gets_answer: impl Fn(ConnId) -> bool,
+        timers: &mut TimerTable,
+        out: &mut VecDeque<Output>,
+    ) {
         if !timers.is_running(Timer::KeepAlivePause, now) {
             timers.start(Timer::KeepAlivePause, now);
-            out.extend(self.in_order().map(|conn| Output::Reply { conn, reply: Reply::Delayed }));
+            let pause = timers.span(Timer::KeepAlivePause);
+            let is_silent = |conn: &ConnId| now.since(self.heard_at[conn]) >= pause || !gets_answer(*conn);
+            out.extend(
+                self.in_order().filter(is_silent).map(|conn| Output::Reply { conn, reply: Reply::Delayed }),
+            );
         }
     }
 }
