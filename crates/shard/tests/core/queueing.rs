@@ -320,3 +320,18 @@ fn writers_that_wait_for_names_with_one_prefix_are_all_served_at_once() {
         assert!(matches!(last, Some(Reply::Answer { answer: Answer::Granted(_), .. })), "{last:?}");
     }
 }
+
+#[test]
+fn a_client_whose_renewals_are_being_answered_is_not_told_of_the_queue_too() {
+    let mut rig = recalled();
+    let renewing = rig.join();
+    rig.shard.set_queue_wait(SECOND);
+    let mut told = [false; 2];
+    for _ in 0..40 {
+        rig.send(renewing, Request::RoutineRenew { sent: rig.now() });
+        rig.wait(TICK, &[]);
+        told[0] |= rig.replies(HOLDER).contains(&Reply::Delayed);
+        told[1] |= rig.replies(renewing).contains(&Reply::Delayed);
+    }
+    assert_eq!(told, [true, false]);
+}
