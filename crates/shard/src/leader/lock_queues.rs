@@ -48,6 +48,8 @@ struct Waiter {
     since: Birth,
     /// `None` once it has been told to ask again.
     query: Option<QueryId>,
+    /// Its query is on the way to the log. Until that is applied the lock looks free, and younger waiters must not go for it.
+    is_proposed: bool,
     /// It is between two polls, and has not been told of its turn.
     is_pausing: bool,
     /// The first lock that was in its way when they were last checked, and when that was.
@@ -121,11 +123,12 @@ impl LockQueues {
         // One that comes back for its turn keeps its place, or two of one age could yield to each other for ever.
         let since = had_turn.iter().map(|it| it.since).fold(Birth::of(wants.waited, now), Birth::min);
         let until = now + if wants.purpose == LockPurpose::Wait { MAX_HOLD } else { MAX_CHECKING };
-        let waiter = Waiter {
+        let mut waiter = Waiter {
             session,
             wants,
             since,
             query: Some(query),
+            is_proposed: false,
             is_pausing: false,
             checked: None,
             refused_by: None,
@@ -135,12 +138,17 @@ impl LockQueues {
         let place = queue.partition_point(|it| it.since < since || it.since == since && had_turn.is_empty());
         let may_go = waiter.can_end(state)
             && !queue[..place].iter().any(|it| waiter.yields_to(it) && it.can_end(state));
-        if may_go || self.counts.get(&session).is_some_and(|&count| count >= MAX_PLACES) {
+        let has_no_place = self.counts.get(&session).is_some_and(|&count| count >= MAX_PLACES);
+        if has_no_place || may_go && (queue.is_empty() || wants.purpose != LockPurpose::Wait) {
             return false;
+        }
+        if may_go {
+            waiter.begin_turn(now);
+            waiter.is_proposed = true;
         }
         self.queues.entry(ino).or_default().insert(place, waiter);
         *self.counts.entry(session).or_default() += 1;
-        true
+        !may_go
     }
 
     /// Has a query that has just been held answered. Its call keeps its place.
@@ -197,6 +205,7 @@ impl LockQueues {
         ino: Ino,
         (holder, held): (SessionId, Lock),
     ) -> Vec<(SessionId, QueryId)> {
+        self.remove(ino, |it| it.is_proposed && (it.session, it.wants.lock) == (holder, held));
         self.refuse(ino, (holder, held), |it| {
             (it.session, it.wants.lock.owner) != (holder, held.owner) && held.excludes(&it.wants.lock)
         })

@@ -132,3 +132,38 @@ fn a_waiter_for_a_lock_keeps_its_place_behind_a_thousand_of_its_mounts() {
     assert!(!is_the_last_waiter_passed_over(1023));
     assert!(!is_the_last_waiter_passed_over(1024), "known issue: a mount has only 1,024 places");
 }
+
+#[test]
+fn a_waiter_that_asks_again_while_an_older_ones_lock_is_being_logged_keeps_its_place() {
+    let mut rig = Rig::new();
+    let [holder, first, second, third] = [(); 4].map(|()| rig.join());
+    let whole = lock(Mode::Write, (0, u64::MAX));
+    let wait = |rig: &mut Rig, client, waited| {
+        let Query::Lock(wants) = query(whole, LockPurpose::Wait) else { unreachable!() };
+        rig.send(
+            client,
+            Request::Query { id: QueryId(0), query: Query::Lock(LockQuery { waited, ..wants }) },
+        );
+    };
+    let unlock = || vec![Record::Unlock { ino: Ino::ROOT, owner: OWNER, first: 0, last: u64::MAX }];
+    let answers = |rig: &Rig, client| {
+        let answer = |reply: &Reply| {
+            if let Reply::Answer { answer, .. } = reply { Some(answer.clone()) } else { None }
+        };
+        Vec::from_iter(rig.replies(client).iter().filter_map(answer))
+    };
+    wait(&mut rig, holder, Default::default());
+    wait(&mut rig, first, 30 * SECOND);
+    wait(&mut rig, third, 10 * SECOND);
+    rig.stream(holder, unlock());
+    assert_eq!(answers(&rig, first), [Answer::AskAgain]);
+
+    rig.entries_at_a_time = 0;
+    wait(&mut rig, first, 30 * SECOND);
+    wait(&mut rig, second, 20 * SECOND);
+    rig.entries_at_a_time = usize::MAX;
+    rig.commit();
+    assert_eq!((answers(&rig, first), answers(&rig, second)), (vec![Answer::Conflict(None)], vec![]));
+    rig.stream(first, unlock());
+    assert_eq!((answers(&rig, second), answers(&rig, third)), (vec![Answer::AskAgain], vec![]));
+}
