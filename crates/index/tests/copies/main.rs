@@ -224,11 +224,11 @@ fn a_standby_that_is_elected_answers_after_one_roll_call_and_repeats_no_read_tha
 
 #[test]
 fn an_election_has_no_busy_pack_read_before_its_time() {
-    let (mut rig, chunks) = warm(40);
+    // Scrubs get to fewer than half of them.
+    let (mut rig, chunks) = warm(400);
     let end = rig.now + secs(180);
     while rig.now < end {
         rig.run_for(secs(1));
-        // A scrub takes only packs that have been used, and one that the copy is not asked for keeps its old read.
         rig.find(&chunks[..1]);
     }
     rig.has_standby = true;
