@@ -90,7 +90,7 @@ Longer election timeouts for shard 0 would slow every real failover, and a large
 | Each election costs two cold starts (step 6) | [A busy index keeps its lead](recovering-under-a-farm.md#one-cold-index-for-each-fault-not-two) |
 | Every client repeats its offers, which was overlooked here | [Leaders pass on only a few](recovering-under-a-farm.md#repeated-offers) |
 
-The index still runs on shard 0's thread. On a thread of its own, none of its events could delay a heartbeat.
+The index has since got [a thread of its own, and a standby on each follower](a-warm-index.md).
 
 ## How to reproduce it on one machine
 
