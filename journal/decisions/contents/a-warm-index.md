@@ -64,9 +64,9 @@ These are single runs of the command above, on four cores of a very busy machine
 | d7f885f4 | 59 49 56 57 51 58 60 60 57 53 | 95%, for 10 s | 14 to 47 MB/s |
 | With the standby, the thread and fresher reads | 109 97 95 99 105 105 98 83 107 108 | None | 4 to 39 MB/s |
 | Also without the wave of reads (3facc41f) | 95 100 82 121 115 109 128 112 118 114 | None | 1 MB in 24 s |
-| The same, but the server hangs (`--faults destroy --doomed 0`) |  | None | None in the first 7 s |
+| The same, but the server hangs (`--faults destroy --doomed 0`) | 42 111 96 128 104 118 97 74 98 129 | None | None in the first 7 s |
 
-The second run had 88 and 74% in its 18th and 19th seconds, which was not traced. The third's rate before the fault was low, at 39,000 against 45,000, which flatters its percentages.
+The second run had 88 and 74% in its 18th and 19th seconds, which was not traced. The third's rate before the fault was low, at 39,000 against 45,000, which flatters its percentages. The fourth's was 29,000, and five of its later seconds were at 74 to 89%.
 The thread, the fresher reads and the second queue were not timed by themselves. Tests count what the last two save.
 
 **The index's work.** `crates/index/examples/load.rs` in commit 3cf87e63 asks an index with 1.4 million chunks for 400,000 hashes a second, of which 260,000 are new and are then offered. It also asks a copy that knows 800,000 chunks. Most of the time went on waits for memory, one after another.
