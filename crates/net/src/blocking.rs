@@ -31,7 +31,8 @@ pub struct BlockingLink {
 }
 
 impl BlockingLink {
-    pub fn new(link: Link) -> BlockingLink {
+    pub fn new(mut link: Link) -> BlockingLink {
+        link.hold_acks(false);
         let next_tick = Instant::now() + TICK_INTERVAL;
         let (socket, link) = (link.socket(), Arc::new(Mutex::new(link)));
         BlockingLink {
@@ -116,7 +117,7 @@ impl BlockingLink {
             }
             if self.link().is_readable() {
                 // On a link that carries data one way, the kernel would answer each read with a packet. It soon forgets this.
-                delay_acks(self.as_fd(), true);
+                delay_acks(self.as_fd());
             }
             if self.fill()? {
                 self.transit += mem::take(&mut waited);

@@ -5,6 +5,7 @@
 //! A [`Link`] is one such connection, and never blocks. A [`Dialer`] drives the links of any number of
 //! clients from one thread; a [`BlockingLink`] suits a thread that has only one.
 
+mod acks;
 mod addresses;
 mod authority;
 mod blocking;

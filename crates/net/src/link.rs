@@ -22,17 +22,15 @@ use rustls::pki_types::ServerName;
 use rustls::{ClientConnection, Connection, ServerConnection};
 use serde::{Deserialize, Serialize};
 
+use crate::acks::HeldAcks;
 use crate::frames::{Inbox, Outbox};
 use crate::heartbeat::Liveness;
-use crate::retransmission::{LONGEST_PAUSE, LONGEST_PAUSE_FOR_CLIENTS, avoid_bbr, delay_acks, limit_backoff};
+use crate::retransmission::{LONGEST_PAUSE, LONGEST_PAUSE_FOR_CLIENTS, avoid_bbr, limit_backoff};
 use crate::role::identify;
 use crate::{Credentials, Greeting, Purpose, Role};
 
 /// The most that one read takes, and so how far input can run past the frame in hand.
 const READ_BYTES: usize = 64 << 10;
-
-/// A sender's window is counted in packets, however small. So it hears of at least every so many, or it would wait.
-const READS_PER_ACK: u8 = 4;
 
 #[derive(Debug, thiserror::Error)]
 pub enum LinkError {
@@ -82,8 +80,7 @@ pub struct Link {
     /// The other end has gone, so there is an end of file or an error to read after the last bytes.
     hung_up: bool,
     liveness: Liveness,
-    /// If acknowledgements wait for the next write: how many reads there have been since that.
-    unacknowledged_reads: Option<u8>,
+    held_acks: Option<HeldAcks>,
     traffic: Traffic,
 }
 
@@ -97,8 +94,7 @@ impl Link {
     ) -> Result<Link, LinkError> {
         let mut link = Link::dial_ungreeted(credentials, server, address)?;
         link.liveness.may_idle = matches!(purpose, Purpose::Sessions | Purpose::Home);
-        // A mount talks to its home so often that its next request can carry many an acknowledgement. That spares a fifth of its packets.
-        link.unacknowledged_reads = (purpose == Purpose::Home).then_some(0);
+        link.hold_acks(matches!(purpose, Purpose::Home | Purpose::Trunk));
         link.send(&Greeting::new(credentials.cluster(), purpose));
         Ok(link)
     }
@@ -127,7 +123,7 @@ impl Link {
             readable: false,
             hung_up: false,
             liveness: Liveness::default(),
-            unacknowledged_reads: None,
+            held_acks: None,
             traffic: Traffic::default(),
         })
     }
@@ -136,6 +132,17 @@ impl Link {
     pub(crate) fn replace_socket(&mut self, socket: TcpStream) -> io::Result<()> {
         self.socket = tune(socket)?.into();
         Ok(())
+    }
+
+    /// Whether TCP's acknowledgements wait for the next write. That suits a link which writes about as often as it reads.
+    /// Its owner must wait for it through a [`Registry`].
+    pub fn hold_acks(&mut self, is_on: bool) {
+        self.release_acks();
+        self.held_acks = is_on.then(HeldAcks::default);
+    }
+
+    fn release_acks(&mut self) {
+        self.held_acks.iter_mut().for_each(|held| held.release(self.socket.as_fd()));
     }
 
     /// One end is a client, which may be far away, and idle.
@@ -225,18 +232,18 @@ impl Link {
 
     fn read<'a>(&mut self, scratch: &'a mut Scratch) -> Result<&'a [u8], LinkError> {
         while self.readable {
-            if let Some(reads) = &mut self.unacknowledged_reads {
-                *reads = (*reads + 1) % READS_PER_ACK;
-                delay_acks(self.socket.as_fd(), *reads > 0);
-            }
-            match (&*self.socket).read(&mut scratch.0) {
-                Ok(0) => return Err(LinkError::Closed),
-                Ok(len) => {
+            let read = match &mut self.held_acks {
+                Some(held) => held.read(self.socket.as_fd(), &mut scratch.0, self.hung_up),
+                None => (&*self.socket).read(&mut scratch.0).map(|len| 0..len),
+            };
+            match read {
+                Ok(range) if range.is_empty() => return Err(LinkError::Closed),
+                Ok(range) => {
                     // A short read has emptied the socket; asking again would double the system calls.
-                    self.readable = len == scratch.0.len() || self.hung_up;
-                    self.traffic.received_bytes += len as u64;
+                    self.readable = range.end == scratch.0.len() || self.hung_up;
+                    self.traffic.received_bytes += range.len() as u64;
                     self.liveness.received();
-                    return Ok(&scratch.0[..len]);
+                    return Ok(&scratch.0[range]);
                 }
                 Err(error) if error.kind() == ErrorKind::WouldBlock => self.readable = false,
                 Err(error) if error.kind() == ErrorKind::Interrupted => {}
@@ -291,10 +298,7 @@ impl Link {
                 Ok(len) => {
                     self.traffic.sent_bytes += len as u64;
                     self.liveness.sent();
-                    if let Some(reads) = &mut self.unacknowledged_reads {
-                        *reads = 0;
-                        delay_acks(self.socket.as_fd(), true);
-                    }
+                    self.held_acks.iter_mut().for_each(|held| held.on_write(self.socket.as_fd()));
                 }
                 Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(false),
                 Err(error) if error.kind() == ErrorKind::Interrupted => {}
@@ -320,6 +324,7 @@ impl Link {
     /// Queues a heartbeat if one is due, and fails if the other end has been silent for too long.
     /// Input that the owner has chosen not to read counts as heard.
     pub fn tick(&mut self) -> Result<(), LinkError> {
+        self.release_acks();
         if self.readable {
             self.liveness.received();
         }
@@ -353,6 +358,12 @@ fn tune(socket: TcpStream) -> io::Result<TcpStream> {
     socket.set_nodelay(true)?;
     limit_backoff(socket.as_fd(), LONGEST_PAUSE);
     Ok(socket)
+}
+
+impl Drop for Link {
+    fn drop(&mut self) {
+        self.release_acks();
+    }
 }
 
 impl AsFd for Link {

@@ -33,9 +33,8 @@ pub(crate) fn avoid_bbr(socket: BorrowedFd<'_>) {
 }
 
 /// Until the next that it sends by itself, the kernel lets acknowledgements wait up to 40 ms for bytes to carry them.
-/// To turn that off sends any that is waiting.
-pub(crate) fn delay_acks(socket: BorrowedFd<'_>, is_on: bool) {
-    let _ = set_tcp_quickack(socket, !is_on);
+pub(crate) fn delay_acks(socket: BorrowedFd<'_>) {
+    let _ = set_tcp_quickack(socket, false);
 }
 
 /// How a connection's packets are faring.

@@ -219,6 +219,7 @@ impl Worker {
         match mail {
             Mail::Client { mut link, who, reservation, registration, serial } => {
                 link.allow_for_distance();
+                link.hold_acks(self.home.is_some());
                 let slot = self.connections.vacant_key();
                 if let Err(error) = link.register(self.poll.registry(), Token(slot)) {
                     return warn!(%error, "cannot take a client's connection");

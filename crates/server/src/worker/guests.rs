@@ -38,6 +38,7 @@ pub(super) struct Trunk {
 
 impl Worker {
     pub(super) fn take_trunk(&mut self, home: ServerId, mut link: Link) {
+        link.hold_acks(true);
         let token = Token(FIRST_TOKEN + self.trunks.vacant_key());
         match link.register(self.poll.registry(), token) {
             Ok(()) => {
