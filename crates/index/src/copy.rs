@@ -67,6 +67,7 @@ struct Question {
     conn: ConnId,
     asker: PackId,
     asked_at: Instant,
+    is_awaited: bool,
     hashes: Vec<ChunkHash>,
     /// One for each hash.
     slots: Vec<Slot>,
@@ -121,10 +122,19 @@ impl IndexCopy {
             self.approvals.add(now, (number, asker), pack);
             Slot::Remembered { pack, offset }
         }));
-        self.pass_on(now, number, Question { conn, asker, asked_at: now, hashes, slots });
+        self.pass_on(now, number, Question { conn, asker, asked_at: now, is_awaited: false, hashes, slots });
         self.watch_route(now);
         if self.approvals.are_few() {
             self.ask_approval();
+        }
+    }
+
+    /// A call waits for any question of the client on `conn`. Call this only once the index is known to understand format 11.
+    pub fn hurry(&mut self, conn: ConnId) {
+        let own = self.questions.values_mut().filter(|it| it.conn == conn);
+        if own.fold(false, |is_news, it| !std::mem::replace(&mut it.is_awaited, true) | is_news) {
+            self.ask_approval();
+            self.send(IndexNote::Awaited);
         }
     }
 

@@ -159,6 +159,7 @@ impl Index {
         match event {
             Event::Find { origin, asker, hashes } => self.find(now, (origin, asker), hashes),
             Event::AskApproval(request) => self.ask_approval(request),
+            Event::Awaited(client) => self.roll_calls.hurry(client),
             Event::Used(packs) => {
                 packs.iter().for_each(|(pack, chunks)| self.catalogue.on_used(now, *pack, chunks))
             }

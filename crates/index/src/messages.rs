@@ -30,6 +30,8 @@ pub enum Event<'a> {
     Find { origin: Origin, asker: PackId, hashes: &'a [ChunkHash] },
     /// It gets one [`IndexNote::Approval`].
     AskApproval(ApprovalRequest),
+    /// A call waits for any question of this client, or else for one of a copy.
+    Awaited(Option<ConnId>),
     /// A copy's [`IndexNote::Used`].
     Used(&'a [(PackId, Vec<u64>)]),
     /// A client says that it has stored these `chunks` in `pack`.

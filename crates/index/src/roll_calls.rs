@@ -9,7 +9,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use deputy_proto::{ChunkHash, Instant, PackId, PackSet, RollCall, ShardId};
+use deputy_proto::{ChunkHash, ConnId, Instant, PackId, PackSet, RollCall, ShardId};
 
 use crate::{ApprovalRequest, Origin};
 
@@ -20,6 +20,8 @@ const MAX_UNDER_WAY: usize = 16;
 const CROWDED_INTERVAL: Duration = Duration::from_millis(100);
 const PACKS_PER_INTERVAL: usize = 250;
 const LONGEST_INTERVAL: Duration = Duration::from_millis(400);
+/// If a call waits for one of the questions, this part of that interval is enough, once the last roll call has had time to end.
+const AWAITED_PART: u32 = 4;
 /// While all roll calls are slow, the store has too many. A crowd's then overlap only by half, for up to this long.
 const LONGEST_REST: Duration = Duration::from_secs(1);
 const CROWD: usize = 8;
@@ -49,6 +51,9 @@ pub(crate) struct RollCalls {
     under_way: BTreeMap<u64, (Vec<PackId>, Instant)>,
     /// The last one's number, and when a crowd may have the next.
     latest: Option<(u64, Instant)>,
+    /// When it may have the next if that `is_awaited`.
+    next_awaited_at: Instant,
+    is_awaited: bool,
     askers: VecDeque<(u16, u64)>,
     /// How long the last few took.
     times: [Duration; 3],
@@ -96,6 +101,8 @@ impl RollCalls {
             awaited,
             under_way,
             latest: None,
+            next_awaited_at: Instant::default(),
+            is_awaited: false,
             askers,
             times: Default::default(),
         }
@@ -138,6 +145,16 @@ impl RollCalls {
         None
     }
 
+    /// A call waits for any question of this `client`, or else for one that a copy has asked.
+    pub(crate) fn hurry(&mut self, client: Option<ConnId>) {
+        let latest = self.latest.map_or(0, |(number, _)| number);
+        let mut uncalled = self.questions.iter().rev().take_while(|it| it.number > latest);
+        self.is_awaited |= match client {
+            Some(conn) => uncalled.any(|it| matches!(it.origin, Origin::Client(asker) if asker == conn)),
+            None => uncalled.next().is_some() || self.requests.back().is_some_and(|it| it.0 > latest),
+        };
+    }
+
     fn note_asker(&mut self, client: (u16, u64)) {
         self.askers.truncate(LATEST_QUESTIONS - 1);
         self.askers.push_front(client);
@@ -149,7 +166,9 @@ impl RollCalls {
 
     pub(crate) fn start(&mut self, now: Instant) -> Option<RollCall> {
         let newest = self.questions.back().map(|it| it.number).max(self.requests.back().map(|it| it.0))?;
-        let is_due = |(number, next_at)| number < newest && (next_at <= now || !self.is_crowded());
+        let is_hurried = self.is_awaited && self.next_awaited_at <= now;
+        let is_due =
+            |(number, next_at)| number < newest && (next_at <= now || is_hurried || !self.is_crowded());
         if self.under_way.len() >= MAX_UNDER_WAY || !self.latest.is_none_or(is_due) {
             return None;
         }
@@ -161,6 +180,8 @@ impl RollCalls {
         let interval = CROWDED_INTERVAL * listings.max(packs.len().div_ceil(PACKS_PER_INTERVAL)) as u32;
         let rest = self.times.into_iter().min().unwrap_or_default() / 2;
         self.latest = Some((number, now + LONGEST_INTERVAL.min(interval).max(LONGEST_REST.min(rest))));
+        (self.next_awaited_at, self.is_awaited) =
+            (now + (LONGEST_INTERVAL.min(interval) / AWAITED_PART).max(2 * rest), false);
         self.under_way.insert(number, (packs.clone(), now));
         Some(RollCall { number, packs })
     }
@@ -215,5 +236,36 @@ mod tests {
             }
             assert_eq!(listings, 40);
         }
+    }
+
+    /// How many begin in a second while a crowd asks all the time, and the `client` says that it is waiting. Each takes so many milliseconds.
+    fn awaited_roll_calls(client: Option<ConnId>, takes: u64) -> usize {
+        let (mut calls, pack, mut begun) = (RollCalls::new(1), PackId::shared(1, 1), Vec::new());
+        for millis in 0..4000 {
+            let now = Instant::default() + Duration::from_millis(millis);
+            begun
+                .iter()
+                .filter(|it: &&(u64, u64)| it.0 + takes == millis)
+                .for_each(|it| _ = calls.end(now, it.1));
+            for origin in (0..CROWD as u64).map(ConnId).map(Origin::Client) {
+                let question =
+                    Question { number: calls.next_number(), origin, asker: pack, hashes: Vec::new() };
+                calls.hold(question, vec![pack]);
+            }
+            calls.hurry(client);
+            begun.extend(calls.start(now).map(|call| (millis, call.number)));
+        }
+        begun.iter().filter(|it| it.0 >= 2000).count() / 2
+    }
+
+    #[test]
+    fn awaited_questions_get_four_times_as_many_roll_calls_but_none_that_overlap() {
+        let per_second = [1, 50, 150].map(|takes| awaited_roll_calls(None, takes));
+        assert_eq!(per_second, [40, 20, 10]);
+    }
+
+    #[test]
+    fn a_client_that_has_asked_nothing_hurries_no_roll_call() {
+        assert_eq!([0, CROWD as u64].map(|conn| awaited_roll_calls(Some(ConnId(conn)), 1)), [40, 10]);
     }
 }

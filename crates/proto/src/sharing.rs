@@ -110,6 +110,8 @@ pub enum IndexNote {
     Ping { number: u64 },
     /// The answer to that. It is sent at once, and takes a detour if the ping did.
     Pong { number: u64 },
+    /// From a copy, since format 11: a call waits for one of its open questions, so the next roll call should come soon.
+    Awaited,
 }
 
 /// What the index says of the packs that a copy has asked about. For any in none of these, the copy must ask by the hash.
@@ -153,6 +155,7 @@ impl IndexNote {
             | IndexNote::StillUploading { .. }
             | IndexNote::Approval { .. }
             | IndexNote::Started { .. }
+            | IndexNote::Awaited
             | IndexNote::Ping { .. }
             | IndexNote::Pong { .. }
             | IndexNote::AskReads { .. }

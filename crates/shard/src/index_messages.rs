@@ -32,6 +32,8 @@ pub enum IndexInput {
         batch: PackId,
         bytes: u32,
     },
+    /// A client of the index's own shard has said that it is waiting.
+    Awaited(ConnId),
     Suspect(PackId),
     Stock {
         stock: Vec<Stock>,
@@ -90,7 +92,10 @@ impl IndexInput {
             IndexInput::Note { note, .. } => Some(note.bulk_bytes()),
             IndexInput::Find { hashes, .. } => Some(size_of_val(&hashes[..])),
             IndexInput::Offer { chunks, .. } => Some(size_of_val(&chunks[..])),
-            IndexInput::StillUploading { .. } | IndexInput::Suspect(_) | IndexInput::Full => Some(0),
+            IndexInput::StillUploading { .. }
+            | IndexInput::Awaited(_)
+            | IndexInput::Suspect(_)
+            | IndexInput::Full => Some(0),
             IndexInput::Follow(_)
             | IndexInput::Lead(_)
             | IndexInput::Stock { .. }

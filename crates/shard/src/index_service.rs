@@ -52,6 +52,7 @@ impl IndexService {
             }
             IndexInput::Offer { pack, chunks } => self.tell(Event::Offer { pack, chunks }),
             IndexInput::StillUploading { batch, bytes } => self.tell(Event::StillUploading { batch, bytes }),
+            IndexInput::Awaited(conn) => self.tell(Event::Awaited(Some(conn))),
             IndexInput::Suspect(pack) => self.tell(Event::Suspect(pack)),
             IndexInput::Stock { stock, retired } => {
                 self.tell(Event::Stock { stock: &stock, retired: &retired })
@@ -143,6 +144,7 @@ impl IndexService {
             IndexNote::Reads { number, reads } => {
                 self.tell(Event::Inherited { leader: number, reads: &reads })
             }
+            IndexNote::Awaited => self.tell(Event::Awaited(None)),
             IndexNote::Ping { number } => self.send(shard, IndexNote::Pong { number }, takes_detour),
             IndexNote::Found { .. }
             | IndexNote::Approval { .. }

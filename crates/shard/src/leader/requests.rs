@@ -3,9 +3,10 @@
 use std::collections::VecDeque;
 
 use deputy_proto::{
-    Answer, Distance, Instant, Intent, MAX_ACCOUNTS, MAX_CHUNKS, MAX_EARLY_GRANTS, MAX_LABEL_BYTES,
-    MAX_NAME_BYTES, MAX_PACKS_TO_HOLD, MAX_PREFETCH, MAX_RESIDENT_READ, MAX_SHARDS, MAX_TROUBLE_BYTES, Mode,
-    Principal, Query, QueryId, RANGE_SIZE, Refusal, Reply, Request, SessionId, probe,
+    Answer, Attendance, Distance, Instant, Intent, MAX_ACCOUNTS, MAX_CHUNKS, MAX_EARLY_GRANTS,
+    MAX_LABEL_BYTES, MAX_NAME_BYTES, MAX_PACKS_TO_HOLD, MAX_PREFETCH, MAX_RESIDENT_READ, MAX_SHARDS,
+    MAX_TROUBLE_BYTES, Mode, Principal, Query, QueryId, RANGE_SIZE, Refusal, Reply, Request, SessionId,
+    probe,
 };
 
 use super::answers::location;
@@ -149,6 +150,10 @@ impl Leader {
             }
             (Request::Query { id, query }, Some(session)) => {
                 return self.on_query(session, id, query, state, out);
+            }
+            (Request::Attend(Attendance::Waiting), Some(_)) => {
+                self.hurry_questions(conn, state, out);
+                return None;
             }
             (Request::Renew { .. } | Request::RoutineRenew { .. } | Request::Attend(_), Some(_)) => {
                 return None;

@@ -4,8 +4,8 @@ use std::collections::VecDeque;
 
 use deputy_index::{Config, CopyOutput, IndexCopy};
 use deputy_proto::{
-    Chunk, ChunkHash, ConnId, Health, INDEX_SHARD, IndexNote, Instant, Note, PackHolds, PackId, Reply,
-    Retired, ShardId, Stock, Whereabouts,
+    Chunk, ChunkHash, ConnId, Format, Health, INDEX_SHARD, IndexNote, Instant, Note, PackHolds, PackId,
+    Reply, Retired, ShardId, Stock, Whereabouts,
 };
 
 use super::Leader;
@@ -47,6 +47,14 @@ impl Leader {
         } else {
             let reply = Reply::Found { pack: asker, whereabouts: vec![Whereabouts::Unread; hashes.len()] };
             out.push_back(Output::Reply { conn, reply });
+        }
+    }
+
+    /// The client on `conn` has said that it is waiting.
+    pub(super) fn hurry_questions(&mut self, conn: ConnId, state: &State, out: &mut VecDeque<Output>) {
+        if state.format() >= Format::V11 {
+            self.tell_copy(out, |copy, _| copy.hurry(conn));
+            self.tell_index(IndexInput::Awaited(conn), out);
         }
     }
 
@@ -97,6 +105,7 @@ impl Leader {
             | IndexNote::StillUploading { .. }
             | IndexNote::Copied { .. }
             | IndexNote::Read { .. }
+            | IndexNote::Awaited
             | IndexNote::Ping { .. }
             | IndexNote::AskReads { .. } => {}
         });
