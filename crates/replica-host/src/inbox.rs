@@ -2,7 +2,8 @@
 //!
 //! Requests queue apart from the rest. When the machine is full they wait, while the Raft traffic that will
 //! make room for them goes on. They also wait for the machine's next beat, if it has one, and so do other inputs.
-//! Only an *express* request passes them, unless its sender has an earlier one there.
+//! Only an *express* request passes them, unless its sender has an earlier one there. An *awaited* request brings one more round
+//! between two beats, and any other awaited input passes at once.
 
 use std::collections::{HashMap, VecDeque};
 use std::sync::LazyLock;
@@ -71,6 +72,10 @@ struct Queues<M: Machine> {
     next_beat: Instant,
     /// The shard's thread sleeps until that at the latest, so they need not wake it.
     awaits_beat: bool,
+    /// One of the requests is awaited.
+    is_awaited: bool,
+    /// There has been a round for such a request since the last beat.
+    had_extra_round: bool,
     /// Each with its weight, and when it came.
     requests: VecDeque<(Vec<M::Input>, usize, Instant)>,
     request_bytes: usize,
@@ -85,6 +90,14 @@ impl<M: Machine> Queues<M> {
     fn is_urgent(&self) -> bool {
         !self.events.is_empty() || self.is_closed
     }
+
+    fn is_extra_round_due(&self) -> bool {
+        self.is_awaited && !self.had_extra_round
+    }
+
+    fn has_requests_between_beats(&self) -> bool {
+        !self.express.is_empty() || self.is_extra_round_due()
+    }
 }
 
 impl<M: Machine> Inbox<M> {
@@ -96,6 +109,8 @@ impl<M: Machine> Inbox<M> {
             input_bytes: 0,
             next_beat: *FIRST_BEAT,
             awaits_beat: false,
+            is_awaited: false,
+            had_extra_round: false,
             requests: VecDeque::new(),
             request_bytes: 0,
             express: Vec::new(),
@@ -117,7 +132,7 @@ impl<M: Machine> Inbox<M> {
         if !queues.is_closed {
             change(&mut queues);
         }
-        let wakes = !queues.awaits_beat || queues.is_urgent() || !queues.express.is_empty();
+        let wakes = !queues.awaits_beat || queues.is_urgent() || queues.has_requests_between_beats();
         drop(queues);
         if wakes {
             self.arrival.notify_one();
@@ -128,6 +143,7 @@ impl<M: Machine> Inbox<M> {
         let bytes = bytes + inputs.len() * ITEM_BYTES;
         let has_beat = !self.beat().is_zero();
         self.put(|queues| {
+            queues.is_awaited |= inputs.iter().any(M::is_awaited);
             let Queues { senders, express, .. } = queues;
             express.extend(inputs.extract_if(.., |input| {
                 let Some((sender, is_express)) = M::sender_of(input) else { return false };
@@ -160,6 +176,9 @@ impl<M: Machine> Inbox<M> {
     }
 
     pub(crate) fn offer_input(&self, input: M::Input, bytes: usize) {
+        if M::is_awaited(&input) && !self.beat().is_zero() {
+            return self.offer(Event::Input(input), bytes);
+        }
         self.put(|queues| {
             let fits = bytes == 0 || queues.input_bytes < MAX_INPUT_BYTES;
             if fits && queues.inputs.len() < MAX_EVENT_BYTES / ITEM_BYTES {
@@ -229,7 +248,7 @@ impl<M: Machine> Inbox<M> {
             queues.awaits_beat = true;
             self.arrival.wait_while_until(
                 &mut queues,
-                |queues| !queues.is_urgent() && (!wants_requests || queues.express.is_empty()),
+                |queues| !queues.is_urgent() && (!wants_requests || !queues.has_requests_between_beats()),
                 gathers_until,
             );
             queues.awaits_beat = false;
@@ -240,7 +259,8 @@ impl<M: Machine> Inbox<M> {
         let queue_wait = queues.requests.front().map(|(.., came)| came.elapsed()).unwrap_or_default();
         let (mut requests, mut taken) = (Vec::new(), 0);
         let now = Instant::now();
-        let is_on_beat = queues.next_beat <= now;
+        let is_extra_round = now < queues.next_beat && wants_requests && queues.is_extra_round_due();
+        let is_on_beat = queues.next_beat <= now || is_extra_round;
         if wants_requests && !queues.express.is_empty() {
             requests.push(std::mem::take(&mut queues.express));
         }
@@ -265,6 +285,7 @@ impl<M: Machine> Inbox<M> {
         if is_on_beat && (taken > 0 || !queues.inputs.is_empty()) {
             events.extend(queues.inputs.drain(..).map(Event::Input));
             queues.input_bytes = 0;
+            (queues.is_awaited, queues.had_extra_round) = (false, is_extra_round);
             if taken < ROUND_REQUEST_BYTES {
                 queues.next_beat = self.beat_after(now);
             }
@@ -350,5 +371,17 @@ mod tests {
             (requests.len(), events.len())
         };
         assert_eq!([ROUND_REQUEST_BYTES, 0, 0].map(round), [(1, 2), (1, 2), (0, 1)]);
+    }
+
+    #[test]
+    fn an_awaited_request_brings_one_more_round_between_two_beats() {
+        let inbox = Inbox::<Shard>::new(ShardId(0));
+        inbox.set_beat(Duration::from_secs(1 << 20));
+        let round = |request| {
+            inbox.submit(vec![ShardInput::Request { conn: ConnId(0), who: Principal(0), request }], 0);
+            inbox.take(true, Instant::now()).unwrap().requests.len()
+        };
+        let mark = Request::Attend(deputy_proto::Attendance::Waiting);
+        assert_eq!([Request::Ping, Request::Ping, mark.clone(), mark].map(round), [1, 0, 2, 0]);
     }
 }

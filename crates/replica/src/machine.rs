@@ -129,6 +129,10 @@ pub trait Machine: Send + Sized + 'static {
     fn sender_of(_input: &Self::Input) -> Option<(u64, bool)> {
         None
     }
+    /// Whether a call waits for `input`. If it is a request, a call also waits for its sender's earlier ones.
+    fn is_awaited(_input: &Self::Input) -> bool {
+        false
+    }
     /// The input that follows comes between two beats, or on one.
     fn set_between_beats(&mut self, _is_between: bool) {}
     /// Whether requests should wait.

@@ -3,7 +3,10 @@
 use std::error::Error;
 use std::time::Duration;
 
-use deputy_proto::{Format, Instant, Moment, Note, PackId, Principal, Request, RouteNews, ServerId, ShardId};
+use deputy_proto::{
+    Attendance, Format, IndexNote, Instant, Moment, Note, PackId, Principal, Request, RouteNews, ServerId,
+    ShardId,
+};
 use deputy_shard::{
     Config, ConnId, IndexNews, IndexOutcome, Output, Reachability, Shard, Snapshot, StoreTest,
 };
@@ -196,6 +199,17 @@ impl Machine for Shard {
             ShardInput::Request { conn, request, .. } => Some((conn.0, Shard::takes_between_beats(request))),
             ShardInput::Disconnect(conn) => Some((conn.0, false)),
             _ => None,
+        }
+    }
+
+    fn is_awaited(input: &ShardInput) -> bool {
+        match input {
+            ShardInput::Request { request, .. } => *request == Request::Attend(Attendance::Waiting),
+            // These need no entry, so a beat would spare nothing.
+            ShardInput::Note { note: Note::Index { note, .. }, .. } => {
+                matches!(note, IndexNote::Found { .. } | IndexNote::Approval { .. })
+            }
+            _ => false,
         }
     }
 

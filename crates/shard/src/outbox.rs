@@ -11,7 +11,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use deputy_proto::probe::{self, Bug};
-use deputy_proto::{Answer, Instant, Note, Reply};
+use deputy_proto::{AWAITED_FOR, Answer, Instant, Note, Reply};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::output::{ConnId, Output};
@@ -28,6 +28,8 @@ pub(crate) struct Outbox {
     gathered: VecDeque<Output>,
     gathered_for: FxHashSet<ConnId>,
     gathers_until: Option<Instant>,
+    /// The clients that have said that they are waiting, each with until when nothing is gathered for it.
+    waiting: FxHashMap<ConnId, Instant>,
     ready: VecDeque<Output>,
 }
 
@@ -52,12 +54,25 @@ impl Outbox {
                 conn,
                 reply: Reply::Answer { answer: Answer::Early { .. } | Answer::Granted(_), .. },
             } if !self.gathered_for.contains(&conn) => self.ready.push_back(output),
+            Output::Reply { conn, .. }
+                if self.waiting.contains_key(&conn) && !self.gathered_for.contains(&conn) =>
+            {
+                self.ready.push_back(output)
+            }
             Output::Reply { conn, .. } if self.gathers_until.is_some() => {
                 self.gathered_for.insert(conn);
                 self.gathered.push_back(output)
             }
             _ => self.ready.push_back(output),
         }
+    }
+
+    pub(crate) fn on_waiting(&mut self, now: Instant, conn: ConnId) {
+        self.waiting.insert(conn, now + AWAITED_FOR);
+    }
+
+    pub(crate) fn forget_waiting(&mut self, now: Instant) {
+        self.waiting.retain(|_, until| now < *until);
     }
 
     /// A round goes on while any entry `is_in_flight`, but it ends before the next `beat`.
@@ -213,6 +228,18 @@ mod tests {
         }
         outbox.pace(start + 2 * beat, Duration::ZERO, true);
         assert_eq!(say(outbox, vec![saved(3)]), [saved(3)]);
+    }
+
+    #[test]
+    fn nothing_is_gathered_for_a_client_that_has_lately_said_that_it_is_waiting() {
+        let (outbox, start) = (&mut Outbox::default(), Instant::default());
+        outbox.pace(start, 2 * AWAITED_FOR, true);
+        outbox.on_waiting(start, ConnId(1));
+        assert_eq!(say(outbox, vec![(2, Reply::Crowded), saved(1)]), [saved(1)]);
+        outbox.forget_waiting(start + AWAITED_FOR);
+        assert_eq!(say(outbox, vec![saved(2)]), []);
+        outbox.on_waiting(start + AWAITED_FOR, ConnId(1));
+        assert_eq!(say(outbox, vec![saved(3)]), [], "it would pass an earlier reply");
     }
 
     #[test]

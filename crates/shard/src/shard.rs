@@ -8,9 +8,9 @@ use deputy_liveness::{Liveness, Lookout, Reachability};
 use deputy_namespace::Namespace;
 use deputy_proto::probe::{self, Bug};
 use deputy_proto::{
-    Extent, Format, INDEX_SHARD, Ino, Instant, Intent, Mode, Moment, Note, PackHolds, PackId, Principal,
-    Query, QueryId, Reply, Request, Retired, ServerId, SessionId, ShardCount, ShardId, Space, Spaces, Span,
-    Stock, decode, encode_bulky,
+    Attendance, Extent, Format, INDEX_SHARD, Ino, Instant, Intent, Mode, Moment, Note, PackHolds, PackId,
+    Principal, Query, QueryId, Reply, Request, Retired, ServerId, SessionId, ShardCount, ShardId, Space,
+    Spaces, Span, Stock, decode, encode_bulky,
 };
 
 use crate::audit::{Audits, Capture, marks_in};
@@ -174,6 +174,9 @@ impl Shard {
 
     pub fn on_request(&mut self, now: Instant, conn: ConnId, who: Principal, request: Request) {
         self.pacer.on_request(conn, &request);
+        if matches!(request, Request::Attend(Attendance::Waiting)) {
+            self.outbox.on_waiting(now, conn);
+        }
         if let Some(id) = query_for_name(&request).filter(|_| self.leader.is_some()) {
             self.name_waits.on_query(now, conn, id);
         }
@@ -457,6 +460,7 @@ impl Shard {
     /// Call every 50 ms or so.
     pub fn tick(&mut self, now: Instant) {
         self.lookout.tick(now);
+        self.outbox.forget_waiting(now);
         self.name_waits.tick(now);
         self.pacer.tick(now, self.config.policy.crowd);
         if let Some(leader) = &mut self.leader {
