@@ -1,10 +1,8 @@
-//! Telling servers which requests a sync waits for.
+//! Marking the requests that a sync waits for (`session/marks.rs`). A search for contents marks its own questions.
 //!
-//! In a crowd, homes and leaders keep batches, handbacks, questions for the index and the replies to those for a moment, to share
-//! packets. While a sync waits, a *mark* follows such requests to each shard, and ends those pauses. It changes nothing but timing.
-//! A trickle may be kept for longer, so one follows that while any call, recall or unlock waits (`session/trickle.rs`).
+//! A trickle may be kept for longer, so a mark follows that while any call, recall or unlock waits (`session/trickle.rs`).
 
-use deputy_proto::{Attendance, Request, ShardId, probe};
+use deputy_proto::{Intent, Query, Request, ShardId, probe};
 
 use super::{Base, Client};
 use crate::api::{Event, SyncStage};
@@ -13,27 +11,25 @@ use crate::calls::Syncing;
 impl Client {
     /// What has been sent before the `sync` began may still be waiting, and so may the replies.
     pub(super) fn mark_earlier_requests(&mut self, sync: &Syncing) {
+        let sessions = &mut self.base.sessions;
         for &(shard, seq) in &sync.awaited {
-            if matches!(
-                self.base.sessions[shard].stream().stage_of(seq),
-                SyncStage::Index | SyncStage::Held | SyncStage::Saving
-            ) {
-                self.mark(shard);
+            if matches!(sessions[shard].stream().stage_of(seq), SyncStage::Held | SyncStage::Saving) {
+                sessions.mark(shard);
             }
         }
     }
 
     /// `request` is leaving.
     pub(super) fn mark_if_awaited(&mut self, shard: ShardId, request: &Request) {
-        use Request::{Batch, BatchToVet, Find, Handback};
-        if self.calls.has_sync() && matches!(request, Batch(_) | BatchToVet(_) | Handback(_) | Find { .. }) {
-            self.mark(shard);
-        }
-    }
-
-    fn mark(&mut self, shard: ShardId) {
-        if self.base.sessions.has_home() && !self.due_marks.contains(&shard) {
-            self.due_marks.push(shard);
+        let is_for_sync = matches!(
+            request,
+            Request::Batch(_)
+                | Request::BatchToVet(_)
+                | Request::Handback(_)
+                | Request::Query { query: Query::Right { intent: Intent::Finish | Intent::Flush, .. }, .. }
+        );
+        if is_for_sync && self.calls.has_sync() {
+            self.base.sessions.mark(shard);
         }
     }
 
@@ -44,16 +40,10 @@ impl Client {
             || !self.calls.is_empty() || !self.recalls.is_empty() || handles.lock_line().has_unlocks();
         for shard in sessions.take_trickling(rt.now(), is_awaited) {
             probe::reached("hurried a trickle");
-            self.due_marks.extend((!self.due_marks.contains(&shard)).then_some(shard));
+            sessions.mark_in_any_case(shard);
         }
-        while let Some(shard) = self.due_marks.pop() {
-            self.base.sessions.send_if_attached(
-                &mut self.base.rt,
-                shard,
-                Request::Attend(Attendance::Waiting),
-            );
-        }
-        self.base.rt.poll_event()
+        sessions.send_marks(rt);
+        rt.poll_event()
     }
 }
 
@@ -61,7 +51,7 @@ impl Client {
 mod tests {
     use std::time::Duration;
 
-    use deputy_proto::{Reply, Seq, SessionId};
+    use deputy_proto::{Attendance, Reply, Seq, SessionId};
 
     use super::*;
     use crate::api::{Call, CallId, Caller, Config};

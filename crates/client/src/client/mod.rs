@@ -37,8 +37,6 @@ pub struct Client {
     closes_late: bool,
     /// From when a renewal has all waiting calls retried, if ever.
     retries_all_from: Option<Instant>,
-    /// The shards that are to hear that a sync waits for them.
-    due_marks: Vec<ShardId>,
 }
 
 /// The parts that a [`Writeback`] borrows.
@@ -78,7 +76,6 @@ impl Client {
             abandoned_calls: 0,
             closes_late: config.closes_late,
             retries_all_from: config.retries_at_renewals.then(Instant::default),
-            due_marks: Vec::new(),
         }
     }
 

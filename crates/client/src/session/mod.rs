@@ -16,6 +16,7 @@ mod leader_search;
 mod lease;
 mod link;
 mod loan;
+mod marks;
 mod numbers;
 mod offers;
 mod order;
@@ -71,6 +72,8 @@ pub(crate) struct Sessions {
     repeats_offers_at: Option<Instant>,
     /// The batches that have claimed chunks, and when to tell the index next that they are uploading.
     reminders: BTreeMap<PackId, Instant>,
+    /// The shards that are to hear that this client is waiting for them.
+    due_marks: Vec<ShardId>,
     pace: Pace,
     residences: Residences,
     servers: Vec<ServerId>,
@@ -174,6 +177,7 @@ impl Sessions {
             offers: Offers::default(),
             repeats_offers_at: None,
             reminders: BTreeMap::new(),
+            due_marks: Vec::new(),
             pace: Pace::new(config),
             residences: Residences::default(),
             servers: config.servers.clone(),
@@ -229,10 +233,6 @@ impl Sessions {
         self.servers = servers;
     }
 
-    pub(crate) fn has_home(&self) -> bool {
-        self.homes.is_some()
-    }
-
     pub(crate) fn is_any_open(&self) -> bool {
         self.sessions.iter_greeted().any(|session| session.id().is_some())
     }
@@ -284,18 +284,26 @@ impl Sessions {
         let is_slow =
             || self.streams().filter_map(Stream::oldest_upload).any(|it| now.since(it.began) > SLOW_UPLOAD);
         dirty + uploaded >= self.max_dirty_bytes
-            || self.holds_without_spared(dirty, |bytes| bytes > self.max_dirty_bytes_when_slow) && is_slow()
+            || self.holds_without_spared(now, dirty, |bytes| bytes > self.max_dirty_bytes_when_slow)
+                && is_slow()
     }
 
     /// Whether the sealed batches are all that the object store would take in a second.
     pub(crate) fn is_ahead_of_store(&self, now: Instant) -> bool {
-        self.holds_without_spared(self.sessions.sealed_bytes(), |bytes| self.pace.is_full(now, bytes))
+        self.holds_without_spared(now, self.sessions.sealed_bytes(), |bytes| self.pace.is_full(now, bytes))
     }
 
-    /// Bytes that have been found, or that others upload, add nothing to the store's load. So up to two batches of them are left out of `bytes`.
-    fn holds_without_spared(&self, bytes: usize, is_too_many: impl Fn(usize) -> bool) -> bool {
-        let spared = || self.streams().map(Stream::spared_bytes).sum::<usize>();
-        is_too_many(bytes) && is_too_many(bytes - spared().min(2 * self.max_dirty_bytes_when_slow))
+    /// Bytes that have been found add nothing to the store's load, and are left out of `bytes`. So are up to two batches of those that
+    /// will probably be found, though a reader may yet need them uploaded.
+    fn holds_without_spared(&self, now: Instant, bytes: usize, is_too_many: impl Fn(usize) -> bool) -> bool {
+        let spared = || {
+            let expects_most = self.index.expects_to_find_most(now);
+            let spared = self.streams().flat_map(|it| it.spared(expects_most));
+            let (found, likely) = spared.fold((0, 0), |sum, it| (sum.0 + it.found, sum.1 + it.likely));
+            let cap = 2 * self.max_dirty_bytes_when_slow;
+            found + likely.min(cap)
+        };
+        is_too_many(bytes) && is_too_many(bytes - spared())
     }
 
     fn streams(&self) -> impl Iterator<Item = &Stream> {

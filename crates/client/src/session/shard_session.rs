@@ -183,7 +183,7 @@ impl Session {
     pub(crate) fn take_ride(&mut self, rt: &mut Runtime, gap: Duration) -> bool {
         let now = rt.now();
         let rides = match self.stream.writes_linger_until() {
-            Some(_) => self.stream.is_ripe_for_a_ride(now),
+            Some(_) => self.stream.is_ripe_for_a_ride(now, self.has_home),
             None => self.is_steady(rt) && self.lease.is_nearly_due(now, gap),
         };
         if rides {
@@ -234,6 +234,14 @@ impl Session {
 
     pub(super) fn hurry(&mut self, rt: &mut Runtime, through: Seq, reader_since: Option<Instant>) {
         self.stream.hurry(rt, through, reader_since);
+    }
+
+    pub(crate) fn press_oldest_search(&mut self, rt: &mut Runtime) {
+        self.stream.press_oldest_search(rt);
+    }
+
+    pub(super) fn take_search_marks(&mut self) -> bool {
+        self.stream.take_search_marks()
     }
 
     pub(super) fn ask_index_again(&mut self, rt: &mut Runtime) {

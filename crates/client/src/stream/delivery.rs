@@ -15,7 +15,7 @@ use deputy_proto::{
 use super::diversion::{Diversion, Diverted};
 use super::index_view::IndexView;
 use super::lodging::Lodging;
-use super::search::{Search, Step, chunks_of};
+use super::search::{Search, Spared, Step, chunks_of};
 use crate::api::{Event, HashJob, PackBytes, WriteWait};
 use crate::runtime::{Runtime, Wait};
 
@@ -138,6 +138,11 @@ impl Delivery {
 
     pub(super) fn into_diversion(self) -> Option<Diverted> {
         self.diverted.map(|(diversion, _)| (diversion, self.bytes))
+    }
+
+    pub(super) fn spared(&self, expects_most: bool) -> Spared {
+        let found = self.diverted.as_ref().map_or(0, |(diversion, _)| diversion.shared_bytes());
+        self.search().map_or(Spared { found, likely: 0 }, |search| search.spared(expects_most))
     }
 
     pub(super) fn search(&self) -> Option<&Search> {

@@ -18,6 +18,8 @@ pub(crate) struct Diversion {
     own: PackId,
     /// Each is an extent of the batch's own pack, as if that were a file. They cover it, in order.
     runs: Vec<Extent>,
+    /// How many of their bytes are in shared packs.
+    shared_bytes: usize,
     /// The parts of files that the batch writes.
     written: Vec<(Ino, Range<u64>)>,
 }
@@ -30,7 +32,7 @@ impl Diversion {
         chunks: &[(Chunk, Whereabouts)],
         (rest, mut next): (PackId, u32),
     ) -> Diversion {
-        let mut diversion = Diversion { own, runs: Vec::new(), written: Vec::new() };
+        let mut diversion = Diversion { own, runs: Vec::new(), shared_bytes: 0, written: Vec::new() };
         for &(chunk, whereabouts) in chunks {
             if let Whereabouts::Shared { pack, offset } = whereabouts {
                 let skipped = chunk.offset - diversion.end();
@@ -49,6 +51,7 @@ impl Diversion {
 
     fn extend_to(&mut self, end: u32, pack: PackId, pack_offset: u32) {
         let (start, len) = (self.end(), end - self.end());
+        self.shared_bytes += if pack.is_shared() { len as usize } else { 0 };
         match self.runs.last_mut() {
             _ if len == 0 => {}
             Some(last) if (last.pack, last.pack_offset + last.len) == (pack, pack_offset) => last.len += len,
@@ -68,8 +71,12 @@ impl Diversion {
         self.runs.iter().any(|run| !run.pack.is_resident())
     }
 
+    pub(super) fn shared_bytes(&self) -> usize {
+        self.shared_bytes
+    }
+
     pub(super) fn has_shared_bytes(&self) -> bool {
-        self.runs.iter().any(|run| run.pack.is_shared())
+        self.shared_bytes > 0
     }
 
     /// An [`Event::Keep`] for each part of the batch's `own` pack that is in a shared one.

@@ -8,6 +8,8 @@ use crate::api::Config;
 
 /// An index that has not been asked for this long is no longer known to be silent.
 const SILENCE_REMEMBERED: Duration = Duration::from_secs(30);
+/// A crowd's answers take up to this long. After that, the bytes in question may well have to be uploaded.
+const USUAL_SILENCE: Duration = Duration::from_secs(1);
 /// For so many new bytes, a client may upload one that others are uploading too.
 const NEW_BYTES_PER_DUPLICATE: i64 = 16;
 /// Neither savings nor debts grow beyond this.
@@ -21,6 +23,8 @@ pub(crate) struct IndexView {
     asked_at: Instant,
     /// How long this client's latest upload took.
     upload_time: Option<Duration>,
+    /// The last large batch had to upload less than half of its bytes.
+    finds_most: bool,
 }
 
 impl IndexView {
@@ -32,6 +36,7 @@ impl IndexView {
             silent_since,
             asked_at,
             upload_time,
+            finds_most: false,
         }
     }
 
@@ -55,6 +60,15 @@ impl IndexView {
 
     pub(super) fn upload_time(&self) -> Option<Duration> {
         self.upload_time
+    }
+
+    pub(super) fn set_finds_most(&mut self, finds_most: bool) {
+        self.finds_most = finds_most;
+    }
+
+    /// Whether most of the bytes that it has been asked for will probably need no upload.
+    pub(crate) fn expects_to_find_most(&self, now: Instant) -> bool {
+        self.finds_most && self.silent_since.is_none_or(|since| now.since(since) < USUAL_SILENCE)
     }
 
     /// Whether a batch with so many bytes may be saved without the store.

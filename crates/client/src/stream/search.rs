@@ -6,6 +6,7 @@
 //!
 //! The rest is uploaded after all if the index stays silent, if a sync waits and the client can afford that, if a
 //! reader has waited long enough, or if it is little and would have been uploaded long ago. A small batch needs no store to be saved, so it waits little, and makes no advance.
+//! If a sync waits for it and the client can afford that, it does not ask at all.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -63,6 +64,10 @@ pub(super) struct Search {
     /// Those that are not durable yet, oldest first.
     advances: Vec<Advance>,
     advances_made: u8,
+    /// A write waits for room, or the batch `is_hurried`. So its pauses are short.
+    is_awaited: bool,
+    /// The index has yet to hear that the open question is awaited.
+    owes_mark: bool,
     is_hurried: bool,
     reader_since: Option<Instant>,
 }
@@ -87,6 +92,15 @@ pub(super) struct Advance {
     pub(super) pack: PackId,
     pub(super) bytes: u32,
     pub(super) since: Instant,
+}
+
+/// A batch's bytes that are to need no upload.
+#[derive(Debug, PartialEq)]
+pub(crate) struct Spared {
+    /// They are in shared packs.
+    pub(crate) found: usize,
+    /// Others are uploading them, or the index has yet to answer and has lately had most.
+    pub(crate) likely: usize,
 }
 
 #[derive(Debug, PartialEq)]
@@ -132,6 +146,8 @@ impl Search {
             claimed_at: None,
             advances: Vec::new(),
             advances_made: 0,
+            is_awaited: false,
+            owes_mark: false,
             is_hurried: false,
             reader_since: None,
         }
@@ -178,13 +194,16 @@ impl Search {
             *if is_to_upload(answer) { &mut claimed } else { &mut self.found_bytes } += chunk.len;
         }
         if let (State::Due { at }, Some(since)) = (&mut question.state, question.open_since.take()) {
-            *at = match self.is_hurried {
+            *at = match self.is_awaited {
                 // An answer that was slow to come has made up for the pause.
                 true => at.before(now.since(since)).max(now + MIN_PAUSE),
                 false => {
                     now + (UNHURRIED_FACTOR * now.since(self.began)).clamp(MIN_PAUSE, MAX_UNHURRIED_PAUSE)
                 }
             };
+        }
+        if !question.was_answered && !index.may_be_resident(self.bytes) {
+            index.set_finds_most(claimed < self.bytes / 2);
         }
         (question.repeats, question.was_answered) = (0, true);
         self.question.take_if(|question| question.bytes == 0);
@@ -193,12 +212,24 @@ impl Search {
         claimed > 0
     }
 
+    /// Has it ask again at once, and from then on often. Returns whether that is news.
+    pub(super) fn shorten_pauses(&mut self) -> bool {
+        for question in self.question.iter_mut().filter(|it| !self.is_awaited && it.open_since.is_none()) {
+            question.state = State::Due { at: self.began };
+        }
+        self.owes_mark |=
+            !self.is_awaited && self.question.as_ref().is_some_and(|it| it.open_since.is_some());
+        !std::mem::replace(&mut self.is_awaited, true)
+    }
+
+    pub(super) fn take_mark(&mut self) -> bool {
+        std::mem::take(&mut self.owes_mark)
+    }
+
     /// Somebody waits for the batch. If that is a reader, it has since `reader_since`. Returns whether that is news.
     pub(super) fn hurry(&mut self, reader_since: Option<Instant>) -> bool {
         let before = (self.is_hurried, self.reader_since);
-        for question in self.question.iter_mut().filter(|it| !before.0 && it.open_since.is_none()) {
-            question.state = State::Due { at: self.began };
-        }
+        self.shorten_pauses();
         (self.is_hurried, self.reader_since) =
             (true, self.reader_since.into_iter().chain(reader_since).min());
         (self.is_hurried, self.reader_since) != before
@@ -245,10 +276,10 @@ impl Search {
         }
     }
 
-    /// Those that have been found, or that others are uploading.
-    pub(super) fn spared_bytes(&self) -> usize {
-        let coming = self.question.iter().filter(|it| it.was_answered).map(|it| it.bytes);
-        (self.found_bytes + coming.sum::<u32>()) as usize
+    pub(super) fn spared(&self, expects_most: bool) -> Spared {
+        let is_likely = expects_most || self.question.as_ref().is_some_and(|it| it.was_answered);
+        let likely = if is_likely { self.missing_bytes() as usize } else { 0 };
+        Spared { found: self.found_bytes as usize, likely }
     }
 
     /// Its advances aside.
@@ -271,7 +302,10 @@ impl Search {
         let has_answers = self.is_hashed && self.question.iter().all(|question| question.was_answered);
         let is_pressed = self.is_hurried || index.may_be_resident(self.bytes) && self.claimed_at.is_some();
         let for_reader = if excess <= FEW_BYTES { BRIEF_READER_WAIT } else { MAX_READER_WAIT };
+        let spares_index =
+            self.is_hurried && self.is_hashed && excess == 0 && index.may_be_resident(self.bytes);
         let times = [
+            spares_index.then_some(now),
             (has_answers && is_pressed && excess <= TRIFLING_BYTES).then_some(now),
             (has_answers && !self.is_large()).then_some(self.began + MAX_SMALL_WAIT),
             (index
@@ -307,7 +341,7 @@ impl Search {
         }
         index.on_asking(now);
         question.open_since.get_or_insert(now);
-        question.state = State::Asked { at: now };
+        (question.state, self.owes_mark) = (State::Asked { at: now }, self.is_awaited);
         Step::Ask(coming(&mut self.chunks).map(|(chunk, _)| chunk.hash).collect())
     }
 
@@ -473,6 +507,45 @@ mod tests {
             search.on_found(ms(1), vec![Whereabouts::Coming; 3], index);
             assert_eq!(keep_waiting(search, index), end);
             assert_eq!(index.budget_bytes() == 0, end.is_some());
+        }
+    }
+
+    #[test]
+    fn a_sync_asks_nothing_for_a_small_batch_that_it_can_afford() {
+        for (len, new_bytes, asks) in [(1000, 16_000, false), (1000, 15_000, true), (MIB, 16 * MIB, true)] {
+            let index = &mut IndexView::new(&crate::Config { max_resident_bytes: 1000, ..config() });
+            let mut search = Search::new(ms(0), OWN, len);
+            index.on_new_bytes(new_bytes);
+            search.hurry(None);
+            // The index is still to be offered the hashes.
+            assert_eq!(search.step(ms(0), index), Step::Wait { until: None });
+            search.on_hashed(vec![Chunk { hash: hash(0), offset: 0, len }]);
+            assert_eq!(search.step(ms(0), index), if asks { Step::Ask(vec![hash(0)]) } else { Step::Finish });
+            assert_eq!(index.budget_bytes() > 0, asks);
+        }
+    }
+
+    #[test]
+    fn a_search_that_a_write_waits_for_asks_again_at_once_with_a_mark_and_uploads_nothing_for_that() {
+        let (search, index) = &mut asked(MIB);
+        index.on_new_bytes(64 * MIB);
+        search.on_found(ms(200), vec![Whereabouts::Coming; 3], index);
+        assert_eq!((search.step(ms(200), index), search.take_mark()), (wait(1200), false));
+        assert!(search.shorten_pauses() && !search.shorten_pauses());
+        assert!(matches!(search.step(ms(201), index), Step::Ask(_)));
+        assert!(search.take_mark() && !search.take_mark());
+        assert_eq!(keep_waiting(search, index), None);
+    }
+
+    #[test]
+    fn bytes_are_expected_to_be_found_if_most_of_the_last_batchs_were_and_the_index_is_not_silent() {
+        let shared = Whereabouts::Shared { pack: PackId::shared(1, 1), offset: 0 };
+        for (second, finds_most) in [(shared, true), (Whereabouts::Unknown, false)] {
+            let (search, index) = &mut asked(MIB);
+            assert!(!index.expects_to_find_most(ms(0)));
+            assert_eq!([false, true].map(|it| search.spared(it).likely), [0, 3 << 20]);
+            search.on_found(ms(1), vec![shared, second, Whereabouts::Unknown], index);
+            assert_eq!([999, 1000].map(|now| index.expects_to_find_most(ms(now))), [finds_most, false]);
         }
     }
 

@@ -122,7 +122,16 @@ impl Writeback<'_> {
             // This may be enough, since it folds modifications into the records that created their inodes.
             self.flush(shard);
         }
-        if self.stream(shard).has_credit() { Ok(()) } else { Err(Wait::Confirmation(shard).into()) }
+        if self.stream(shard).has_credit() {
+            Ok(())
+        } else {
+            self.wait_for_room(shard, Wait::Confirmation(shard))
+        }
+    }
+
+    fn wait_for_room(&mut self, shard: ShardId, wait: Wait) -> OpResult<()> {
+        self.sessions[shard].press_oldest_search(self.rt);
+        Err(wait.into())
     }
 
     /// Blocks until there is room for more dirty bytes on `shard`.
@@ -136,10 +145,14 @@ impl Writeback<'_> {
                 }
             }
             if self.sessions.has_too_many_dirty_bytes(self.rt.now(), shard) {
-                return Err(Wait::Ready.into());
+                return self.wait_for_room(shard, Wait::Ready);
             }
         }
-        if self.sessions.is_ahead_of_store(self.rt.now()) { Err(Wait::Ready.into()) } else { Ok(()) }
+        if self.sessions.is_ahead_of_store(self.rt.now()) {
+            self.wait_for_room(shard, Wait::Ready)
+        } else {
+            Ok(())
+        }
     }
 
     /// Fails if the shard has no room for a file's packed attributes to grow. A directory's take a fixed size.

@@ -225,3 +225,31 @@ fn a_crowded_index_has_another_server_copy_and_does_so_itself_if_it_hears_nothin
     let result = |note: &Note| matches!(note, Note::Index { note: IndexNote::Copied { .. }, .. });
     assert_eq!((share_for_a_crowd(|world| world.lose_notes(result)), was_redone()), (2, true));
 }
+
+/// As a farm's worker does: it fills a batch in less time than a roll call takes.
+#[test]
+fn a_writer_of_known_bytes_waits_for_no_roll_call_that_lasts_two_batches() {
+    let Worker { mut world, dir, .. } = Worker::with_known_tree(secs(180));
+    let writer = world.add_client_with(|config| config.batch_bytes = 4 * FILE_BYTES);
+    let unpack = async move |fs: &Fs, job: u32| {
+        for file in 0..FILES {
+            fs.put(&format!("{dir}/paced{job}-{file}"), vec![file; FILE_BYTES]).await?;
+            fs.sleep(millis(100)).await;
+        }
+        Ok(())
+    };
+    let first = unpack.clone();
+    must(&mut world, writer, async move |fs| first(&fs, 0).await.and(fs.syncfs().await));
+    world.script_store([millis(800); 100]);
+    let (uploaded, waited) = (world.uploaded_bytes(), world.counters(writer).write_waits);
+    must(&mut world, writer, async move |fs| {
+        for job in 1..5 {
+            unpack(&fs, job).await?;
+        }
+        Ok(())
+    });
+    assert!(world.counters(writer).unsaved_bytes > 4 * FILE_BYTES as u64, "the answers were slow");
+    assert_eq!(world.counters(writer).write_waits, waited);
+    assert_eq!((syncfs(&mut world, writer), world.uploaded_bytes()), (Ok(()), uploaded));
+    world.audit();
+}
