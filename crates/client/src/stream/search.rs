@@ -64,7 +64,7 @@ pub(super) struct Search {
     /// Those that are not durable yet, oldest first.
     advances: Vec<Advance>,
     advances_made: u8,
-    /// A write waits for room, or the batch `is_hurried`. So its pauses are short.
+    /// Its stream is short of room, or the batch `is_hurried`. So its pauses are short.
     is_awaited: bool,
     /// The index has yet to hear that the open question is awaited.
     owes_mark: bool,

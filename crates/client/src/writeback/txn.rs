@@ -24,6 +24,7 @@ impl Writeback<'_> {
         };
         if !self.sessions.are_in_one_txn(shards) && shards.iter().any(is_backed_up) {
             probe::reached("waited for a chain of transactions");
+            shards.iter().for_each(|&shard| self.sessions[shard].press_oldest_search(self.rt));
             return Err(Wait::Ready.into());
         }
         Ok(())
