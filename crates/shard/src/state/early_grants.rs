@@ -32,11 +32,8 @@ impl State {
         let (tickets, holders) = (self.tickets(), self.holders());
         let present = tickets.valid(self.time).filter(|&(_, session)| !self.is_away(session));
         // All early grants in a directory were logged before it was granted whole.
-        let may_have_more = |&(dir, session): &(Ino, SessionId)| {
-            self.sessions.is_live(session)
-                && self.tree.contains(dir)
-                && holders.writer(dir).is_none()
-                && !probe::planted(Bug::IgnoreTickets)
+        let may_have_more = |&(dir, _): &(Ino, SessionId)| {
+            self.tree.contains(dir) && holders.writer(dir).is_none() && !probe::planted(Bug::IgnoreTickets)
         };
         let unheard = present.chain(tickets.unheard.iter().copied()).filter(may_have_more).collect();
         self.rights.tickets.unheard = Arc::new(unheard);

@@ -103,14 +103,15 @@ impl<'a> Holders<'a> {
                 Span::Names(_) | Span::Whole => true,
             }
         };
-        let is_any_unheard = !tickets.unheard.is_empty() || split.is_some_and(|it| !it.unheard().is_empty());
+        let is_any_unheard =
+            self.has_unheard_tickets(dir) || split.is_some_and(|it| !it.unheard().is_empty());
         let unheard = (is_any_unheard && may_be_taken()).then(|| writers.chain(tickets.unheard_in(dir)));
         unheard.into_iter().flatten().filter(move |&id| self.sessions.is_live(id))
     }
 
     /// Whether one who had a ticket under a former leader may write names in `dir` that the log lacks.
     pub(crate) fn has_unheard_tickets(self, dir: Ino) -> bool {
-        self.rights.tickets.unheard_in(dir).any(|id| self.sessions.is_live(id))
+        self.rights.tickets.unheard_in(dir).next().is_some()
     }
 
     /// Whether names in `dir` are held for writing, or may be.

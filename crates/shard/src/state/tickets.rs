@@ -20,7 +20,7 @@ pub(super) type Unheard = Arc<BTreeSet<(Ino, SessionId)>>;
 pub(crate) struct Tickets {
     /// By live session. One that has expired stays until that session gets another.
     held: CowMap<Held>,
-    /// Their sessions may have ended.
+    /// Their sessions are live too.
     pub(super) unheard: Unheard,
 }
 
@@ -66,6 +66,9 @@ impl Tickets {
 
     pub(super) fn drop_session(&mut self, session: SessionId) {
         self.held.remove(session.0.into());
+        if self.unheard.iter().any(|it| it.1 == session) {
+            Arc::make_mut(&mut self.unheard).retain(|it| it.1 != session);
+        }
     }
 
     /// In an order that differs between replicas.
