@@ -332,8 +332,6 @@ impl Sessions {
     /// Sends a query for a call, and returns what that call must wait for. The link must be attached.
     pub(crate) fn query(&mut self, rt: &mut Runtime, shard: ShardId, owner: Ticket, query: Query) -> Wait {
         rt.counters_mut().blocking_round_trips += 1;
-        // A quiet session then renews its lease while the query is under way, and not after the answer.
-        self[shard].foresee_use(rt.now());
         self.send_query(rt, shard, Some(owner), query)
     }
 

@@ -255,20 +255,3 @@ fn an_idle_holder_renews_no_more_leases_than_there_are_servers() {
     assert!(leases_of_an_idle_holder(2) <= 3);
     assert!(leases_of_an_idle_holder(9) <= 3, "known issue: a lease for each shard");
 }
-
-#[test]
-fn a_quiet_session_renews_its_lease_while_its_first_query_is_under_way() {
-    let (mut world, a, b) = quiet_client();
-    let far = must(&mut world, b, async |fs| fs.stat("far").await).ino;
-    must(&mut world, a, async move |fs| fs.list(far).await);
-    // That takes its right again.
-    must(&mut world, b, async |fs| fs.chmod("far", 0o777).await);
-    world.unmount(b);
-    assert_eq!(leases_renewed(&mut world, a), 1);
-    let (round_trip, began) = (millis(100), world.now());
-    world.set_distance(a, round_trip);
-    must(&mut world, a, async move |fs| fs.call(deputy_client::op::GetAttr { ino: far }).await);
-    let took = world.now() - began;
-    assert!(round_trip <= took && took < round_trip * 3 / 2, "{took:?}");
-    world.audit();
-}
