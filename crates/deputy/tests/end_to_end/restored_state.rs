@@ -1,5 +1,6 @@
 //! An override or a restore leaves no seal, revocation, claim, expiry or added shard half undone.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::io::Read;
 use std::process::{Child, Command, Stdio};
@@ -292,4 +293,25 @@ fn a_mount_that_outlives_a_restore_from_before_the_first_start_fails() {
     restore_all(&cluster);
     let said = || String::from_utf8(loss(&cluster.mount(2)).output().unwrap().stdout).unwrap();
     eventually("the old mount knows", || said().contains("restored from a backup"));
+}
+
+/// An upload of the first life may land at any time.
+#[test]
+#[should_panic(expected = "known issue: a pack's name comes twice")]
+fn no_pack_has_the_name_of_one_from_before_a_restore_to_before_the_first_start() {
+    let cluster = TestCluster::up_uploading_all("--servers 1 --shards 1 --mounts 2 --no-start");
+    bash(cluster.layout.root(), "mkdir backup; cp -a server-0 store backup");
+    let packs_of_a_life = || {
+        cluster.revive();
+        // Either mount may have the first session, and chance decides on the numbers of a few batches.
+        (0..2)
+            .for_each(|k| _ = bash(&cluster.mount(k), "for n in {1..20}; do echo $$ $n >$n; sync $n; done"));
+        let packs = BTreeSet::from_iter(crate::store_files::objects(&cluster).into_keys());
+        BTreeSet::from_iter(packs.into_iter().filter(|it| it.parent().unwrap().ends_with("0")))
+    };
+    let first = packs_of_a_life();
+    restore_all(&cluster);
+    let second = packs_of_a_life();
+    assert!(!first.is_empty() && !second.is_empty());
+    assert!(first.is_disjoint(&second), "known issue: a pack's name comes twice: {first:?}, {second:?}");
 }

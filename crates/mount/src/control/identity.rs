@@ -60,3 +60,18 @@ impl Identity {
         self.id == other.id && self.parts.as_ref().zip(other.parts.as_ref()).is_none_or(overlap)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "known issue: a trial passes for its original")]
+    fn a_mount_of_format_10_is_not_taken_for_one_of_its_trial() {
+        let original = Cluster::new("/original".into(), Vec::new());
+        let trial = Identity::of(&Cluster { base: "/trial".into(), ..original.clone() });
+        assert!(!trial.is(&Identity::of(&original)));
+        let old_mount = Identity { parts: None, ..Identity::of(&original) };
+        assert!(!trial.is(&old_mount), "known issue: a trial passes for its original");
+    }
+}

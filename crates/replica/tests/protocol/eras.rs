@@ -239,6 +239,24 @@ fn a_majority_that_was_passed_over_while_it_was_frozen_confirms_nothing_when_it_
     assert!((3..6).all(|number| is_lost(&cluster, number)) && !confirms_a_number(&mut cluster, leader));
 }
 
+/// Its virtual machines have slept with all their clocks, so for them no time has passed.
+#[test]
+#[should_panic(expected = "known issue: a majority whose clocks were paused confirms")]
+fn a_majority_that_was_passed_over_while_its_clocks_were_paused_confirms_nothing() {
+    let (mut cluster, leader) = restore_beside_a_running_majority(Cluster::giving_notice(6));
+    let (paused_at, early) = (cluster.now, cluster.store.unwrap());
+    (3..6).for_each(|number| cluster.replica(number).on_reading(paused_at, early));
+    (3..6).for_each(|number| cluster.servers[number].is_paused = true);
+    cluster.override_all(&[0, 1, 2]);
+    cluster.until("they go on", |cluster| serves(cluster, 0..3));
+    (0..6).for_each(|number| cluster.servers[number].is_paused = number < 3);
+    cluster.now = paused_at;
+    assert!(
+        !confirms_a_number(&mut cluster, leader),
+        "known issue: a majority whose clocks were paused confirms"
+    );
+}
+
 #[test]
 fn a_thawed_leader_goes_on_as_soon_as_it_has_read_the_store_or_else_in_three_seconds() {
     for (store, limit_ms) in [(Some(Default::default()), 100), (None, 3100)] {
@@ -622,6 +640,32 @@ fn a_thawed_server_starts_again_beside_a_server_that_was_added_later_and_never_m
     cluster.settle();
     cluster.crash(1);
     assert_thaws_and_waits(&mut cluster, frozen, 3);
+}
+
+/// Servers 1 and 3 answer the stand-in, restart, and get the reports of the other two before those have met it.
+#[test]
+#[should_panic(expected = "known issue: a thawed server votes")]
+fn a_thawed_server_starts_again_beside_a_server_that_has_heard_nothing_of_the_stand_in() {
+    let mut cluster = Cluster::of(5);
+    move_to(&mut cluster, &[0, 1, 2, 3, 4]);
+    let frozen = freeze(&mut cluster);
+    cluster.isolate(2);
+    [1, 3].into_iter().for_each(|it| cluster.cut.retain(|&pair| pair != (2, it) && pair != (it, 2)));
+    cluster.run_ms(10);
+    cluster.isolate(2);
+    [1, 3].into_iter().for_each(|number| cluster.start(number));
+    cluster.run_ms(300);
+    cluster.cut.clear();
+    [1, 3].into_iter().for_each(|number| cluster.isolate(number));
+    cluster.run_ms(5000);
+    assert_eq!(cluster.status(2).waiting, None);
+    cluster.save(10);
+    [0, 2, 4].into_iter().for_each(|number| cluster.crash(number));
+    (cluster.servers[2].replica, cluster.servers[2].disk) = frozen;
+    (1..4).for_each(|number| cluster.give_up(number));
+    cluster.cut.clear();
+    cluster.run_ms(10_000);
+    assert_eq!(cluster.leader(), None, "known issue: a thawed server votes");
 }
 
 /// The store knows nothing, as when it has long been full, so the old disks go on by themselves.

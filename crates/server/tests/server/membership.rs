@@ -324,6 +324,30 @@ fn the_newest_server_is_shut_out_too_once_it_has_been_removed() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: a removed server's key is valid")]
+fn a_removed_server_is_shut_out_by_one_that_has_not_heard_of_that() {
+    let mut cluster = TestCluster::start(4, 1);
+    let (description, file) = (cluster.description.clone(), cluster.settings(FIRST).data.join("roster.json"));
+    let ghost =
+        Credentials::load(&description.server_credentials(ServerId(3)), description.identity()).unwrap();
+    replace(&mut cluster, 2, 4);
+    await_roster(&cluster, [0, 1, 3, 4]);
+    let old = eventually("it is saved", || fs::read_to_string(&file).ok().filter(|it| it.contains("\"4\":")));
+    servers::remove(RemoveArgs { consent: Consent::default(), cluster: cluster.option.clone(), old: 3 })
+        .unwrap();
+    Vec::from_iter(cluster.running.keys().copied()).into_iter().for_each(|id| cluster.stop(id));
+    fs::write(&file, old).unwrap();
+    cluster.restart(FIRST);
+    let is_let_in = eventually("it answers", || {
+        match BlockingLink::dial(&ghost, FIRST, &cluster.address(FIRST), Purpose::Peer, PATIENCE) {
+            Err(LinkError::Refused(Refusal::Forbidden)) => Some(false),
+            outcome => outcome.ok().map(|_| true),
+        }
+    });
+    assert!(!is_let_in, "known issue: a removed server's key is valid");
+}
+
+#[test]
 fn two_servers_that_are_dead_at_once_are_replaced_one_after_the_other() {
     let mut cluster = TestCluster::start(6, 2);
     let before = placements(&cluster);

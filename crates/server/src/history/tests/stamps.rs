@@ -75,3 +75,30 @@ fn a_server_that_has_shelved_bytes_in_a_copy_misses_them_in_the_right_store() {
         assert!(is_durable.recv().unwrap());
     }));
 }
+
+#[test]
+#[should_panic(expected = "known issue: late marks vouch for a missed disk")]
+fn a_disk_that_a_restore_has_missed_objects_though_its_last_marks_land_in_the_restored_store() {
+    let takes_the_restored_store = |lands_late: bool| {
+        let (dir, store, marks_dir) = store();
+        let copy = |from: &Path, to: &Path| {
+            assert!(Command::new("cp").arg("-aT").args([from, to]).status().unwrap().success());
+        };
+        let run = || {
+            let marks = process(&store, dir.path(), stamp_files::load(dir.path()));
+            read(&marks).and_then(|news| write(&marks, at(news.mark.commit.index + 2))).map(|()| marks)
+        };
+        fs::create_dir(dir.path().join("log")).unwrap();
+        stamp_files::begin(dir.path());
+        let [backup, lost] = ["backup", "lost"].map(|name| dir.path().join(name));
+        save_stamps(run().unwrap().stamps(), dir.path()).unwrap();
+        copy(&marks_dir, &backup);
+        save_stamps(run().unwrap().stamps(), dir.path()).unwrap();
+        fs::rename(&marks_dir, &lost).unwrap();
+        copy(&backup, &marks_dir);
+        lands_late.then(|| copy(&lost, &marks_dir));
+        run().is_ok()
+    };
+    assert!(!takes_the_restored_store(false));
+    assert!(!takes_the_restored_store(true), "known issue: late marks vouch for a missed disk");
+}

@@ -115,3 +115,15 @@ fn a_failed_look_stops_the_wait_for_a_twin_but_does_not_start_it_again() {
     assert_eq!(rebooted.look_after(LEASE), (false, Some(Twin::MayRun)));
     assert_eq!(rebooted.look_after(LEASE / 2), (true, None));
 }
+
+/// The original has rebooted since, and has deleted the beacons of its last boot. The store has taken no new one.
+#[test]
+#[should_panic(expected = "known issue: a clone asks nobody")]
+fn a_clone_outwaits_an_original_that_has_no_beacon_in_a_full_store() {
+    let (_dir, store, _) = store();
+    assert_eq!(Process::at(boot(1), &store).look_after(Duration::ZERO), (true, None));
+    let first_look = || Process::at(boot(2), &store).look_after(Duration::ZERO);
+    assert_eq!(first_look(), (false, Some(Twin::MayRun)));
+    store.delete_beacons(&store.beacons(&[ServerId(0)]).unwrap()).unwrap();
+    assert_eq!(first_look(), (false, Some(Twin::MayRun)), "known issue: a clone asks nobody");
+}
