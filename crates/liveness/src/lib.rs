@@ -277,12 +277,10 @@ impl Liveness {
     /// An entry has shown that this replica still leads.
     pub fn on_applied(&mut self, now: Instant, shard: &impl ShardView) {
         if self.wait(now, shard) >= LONG_WAIT {
-            self.audience.keep_alive(
-                now,
-                |conn| shard.session_on(conn).is_some(),
-                &mut self.timers,
-                &mut self.outputs,
-            );
+            // A client that hears nothing stops renewing, which a holder with a recall can't afford.
+            let gets_answer =
+                |conn| shard.session_on(conn).is_some_and(|it| shard.recall_timer(it).is_none());
+            self.audience.keep_alive(now, gets_answer, &mut self.timers, &mut self.outputs);
         }
     }
 

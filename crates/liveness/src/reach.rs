@@ -24,6 +24,8 @@ use crate::timer::{Timer, TimerTable};
 
 /// A longer gap between two ticks was this server's own stall.
 const MAX_TICK_GAP: Duration = Duration::from_millis(500);
+/// Clients look for another leader after a second's silence, however long their leases are.
+const LONGEST_UNTOLD: Duration = Duration::from_millis(1200);
 /// A server is reachable if at most one client in this many fails to reach it in time.
 const CLIENTS_PER_FAILURE: usize = 10;
 /// With fewer new connections than this in the settling time, handshakes keep nobody waiting.
@@ -44,6 +46,8 @@ pub enum Reachability {
 pub(crate) struct Audience {
     /// A client that is being served speaks at least this often, to renew its lease.
     max_silence: Duration,
+    /// One that has not renewed for this long has missed its turn.
+    overdue_after: Duration,
     /// When each open connection last showed that it works both ways.
     heard_at: FxHashMap<ConnId, Instant>,
     /// The time in the latest hello on each.
@@ -62,6 +66,7 @@ impl Audience {
         }
         Audience {
             max_silence: config.longest_renewal_gap(),
+            overdue_after: config.overdue_after().min(LONGEST_UNTOLD),
             heard_at: FxHashMap::default(),
             hellos: BTreeMap::new(),
             arrivals: VecDeque::new(),
@@ -214,7 +219,7 @@ impl Audience {
     }
 
     /// Tells clients that this is still the leader, so that they wait for its slow log or long queue instead of starting over.
-    /// One that has just renewed, and `gets_answer` to that, needs no more. Those are most of a large crowd.
+    /// One whose renewals keep coming through, and that `gets_answer` to each, needs no more. Those are most of a large crowd.
     pub(crate) fn keep_alive(
         &mut self,
         now: Instant,
@@ -224,8 +229,8 @@ impl Audience {
     ) {
         if !timers.is_running(Timer::KeepAlivePause, now) {
             timers.start(Timer::KeepAlivePause, now);
-            let pause = timers.span(Timer::KeepAlivePause);
-            let is_silent = |conn: &ConnId| now.since(self.heard_at[conn]) >= pause || !gets_answer(*conn);
+            let is_silent =
+                |conn: &ConnId| now.since(self.heard_at[conn]) >= self.overdue_after || !gets_answer(*conn);
             out.extend(
                 self.in_order().filter(is_silent).map(|conn| Output::Reply { conn, reply: Reply::Delayed }),
             );

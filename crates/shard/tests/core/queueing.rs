@@ -322,14 +322,16 @@ fn writers_that_wait_for_names_with_one_prefix_are_all_served_at_once() {
 }
 
 #[test]
-fn a_client_whose_renewals_are_being_answered_is_not_told_of_the_queue_too() {
+fn a_client_whose_renewals_are_being_answered_is_not_told_of_the_queue_too_unless_it_has_a_recall() {
     let mut rig = recalled();
     let renewing = rig.join();
     rig.shard.set_queue_wait(SECOND);
     let mut told = [false; 2];
-    for _ in 0..40 {
-        rig.send(renewing, Request::RoutineRenew { sent: rig.now() });
-        rig.wait(TICK, &[]);
+    for _ in 0..2 {
+        [HOLDER, renewing]
+            .into_iter()
+            .for_each(|it| drop(rig.send(it, Request::RoutineRenew { sent: rig.now() })));
+        rig.wait(18 * TICK, &[]);
         told[0] |= rig.replies(HOLDER).contains(&Reply::Delayed);
         told[1] |= rig.replies(renewing).contains(&Reply::Delayed);
     }
