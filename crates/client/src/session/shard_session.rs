@@ -22,6 +22,9 @@ const LONGEST_TRICKLE: Duration = Duration::from_secs(1);
 /// A stream is steady for this long after the timer last sealed a batch, unless a sync comes first.
 const STEADY_FOR: Duration = Duration::from_secs(2);
 const NEAR: Duration = Duration::from_millis(250);
+/// A routine renewal through a home is answered before its lease ends, up to this round trip. A busy home keeps urgent ones as long,
+/// so a mount that sent those for less would never see a short round trip again.
+const ROUTINE_ROUND_TRIP: Duration = Duration::from_millis(750);
 /// The most uploads that are repeated at a time. If more are slow, this client's own link is probably the cause.
 const MAX_REPEATS: usize = 2;
 /// By then a first repeat has usually ended, unless this client's own way to the store is at fault.
@@ -484,8 +487,9 @@ impl Session {
             // The batch of a steady stream leaves with the renewal. Any other waits for its answer.
             let is_awaited = !self.is_steady(rt)
                 && self.stream.writes_linger_until().or(self.flush_at).is_some_and(|at| at <= sent);
+            let has_time = self.is_near() || self.has_home && self.link.round_trip() < ROUTINE_ROUND_TRIP;
             let is_routine =
-                progress == Progress::Done && self.is_near() && !is_awaited && self.lease.is_routine(sent);
+                progress == Progress::Done && has_time && !is_awaited && self.lease.is_routine(sent);
             self.lease.on_requested(sent, is_routine);
             self.link.on_renewal_sent();
             // A home is pinged instead.
