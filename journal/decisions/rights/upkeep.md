@@ -17,6 +17,8 @@ Those two are from a shared machine. These are from a quiet one with 32 cores, b
 | The same over the whole 40 s, with the greetings | 19.0, 16.0, 14.0 | 6.3, 6.4, 6.5 | | |
 | Idle | 15.0, 17.3, 16.3 | 0.78, 0.76, 0.83 | 215,000 | 15,100 |
 
+[Later work](upkeep-of-crowds.md) is about crowds.
+
 The first row is the gain of dormant spares and rarer reports alone. The other steps were not timed apart.
 
 ## What was done
