@@ -72,7 +72,7 @@ A stamp is kept only for a connection that has resumed no session and asked only
 Each second had 93,000 urgent renewals, 68,000 notices of long queues and 20,000 pings, for 9,100 batches. Its eviction was not traced, since the logs were not kept. Earlier builds had none in three runs.
 
 Three mends followed. Renewals through a home stay routine up to a round trip of 0.75 s. A leader tells of its queue only those who have missed a renewal, or have a recall. A mount whose pings show no distance sends them every 8 s.
-MENDS
+They are measured with the other [hard cases](../../measurements/overload.md).
 
 By count, 32 servers with 256 shards have about 130,000 wake-ups a second with no client at all, half of them for 7,424 spares that poll their leaders. Measuring and reporting room for all 8,192 replicas took 1.4 cores more.
 That upkeep grows as servers times shards. On a host that withheld half of its processor time, this cluster did not form within 90 s.
