@@ -456,7 +456,7 @@ impl State {
                 holder.note_used();
                 self.away.remove(&session);
                 // It restated its early grants before it asked.
-                self.rights.tickets.on_heard(session, rights[0].ino);
+                self.rights.tickets.on_heard(session);
                 rights.retain(|right| self.is_grantable(session, right));
                 for right in &rights {
                     self.take_forfeited(session, right);

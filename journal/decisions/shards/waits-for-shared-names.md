@@ -75,3 +75,29 @@ With 16 servers and 3,900 workers, the farm went from 1.5 million changes a seco
 
 - A name still took 41 to 47 ms on the real machines, without the generator's queue. [A later study](waits-for-syncs-and-credit.md) has its steps.
 - No function has 5% of the clients' load thread. Hashing and copying contents are the largest items in the other threads.
+
+## After tickets
+
+Early grants now [pass the verdict](grants-that-pass-the-verdict.md), and [tickets](../rights/tickets.md) make nearly all grants early. With the shorter turns and the faster commits of the same day, `scripts/bench-names DEPUTY small` gave these on 32 idle cores, at a9e94aaf. The limit is 4 ms. Before all that, a study's own timers gave a mean of 31 ms for the same shape and window.
+
+| A shared name, ms | Three runs |
+|---|---|
+| Mean, from the eighth second on | 10.6; 10.2; 10.2 |
+| Mean of the whole run | 13.8; 12.9; 12.8 |
+| Median; slowest 1%, of the whole run | 6.8; 6.6; 6.6 and 79; 72; 73 |
+
+Temporary timers in the client divided the 10.2 ms:
+
+| What a call waited for | For each 100 names | Each, ms | Share of the mean, ms |
+|---|---|---|---|
+| Its grant. 4.4% are logged, and take 14 ms more | 100 | 7.9 | 7.9 |
+| **The lease of a session that had gone quiet** | 7.3 | 32 | 2.3 |
+| Its own release, a welcome, or inode numbers | 0.6 | 35 | 0.2 |
+
+With trees of 200,000 files one run gave 9.4 ms, with 0.5% of grants logged and 3.4% of names waiting for a lease. A name costs one query and one answer, and an early grant takes no entry of its own.
+
+**What stands in the way.** About 2.6 ms of the median are the turns and the pause in which a home gathers queries for one trunk. Those spare packets, which limit the farm on many machines. The wait for a lease is as long as a home's pause for replies that nobody waits for, so that is probably its cause. We did not confirm it. On sixteen servers only 1.4% of names waited for a lease, since each worker asks more often. To hurry the answer to every renewal that is not routine would there cost about 3% more packets, by our count, so it would need a mark for just these.
+
+**What failed.** A call's query woke its quiet session at once, so that the renewal would travel beside it (7fb107b9, reverted). That saved a round trip in the simulator. In three runs each it changed neither the number of those waits nor their length: 10.4, 10.4 and 10.1 ms. We did not find out why. A create may ask by another way, which that commit missed.
+
+**Not tried again.** A query that passes its own connection's batches in the shard's inbox gained nothing in the study, and on sixteen servers 2% of queries waited there for a beat. A short path past the arbiter's queue could save little: a profile of a busy leader had 19% there, and most of that was searches that any path needs.

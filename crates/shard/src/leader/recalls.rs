@@ -82,11 +82,14 @@ impl Recalls {
     }
 
     /// The message for a recall of `ino` that no program waits for. It is not logged and has no deadline, so it costs a
-    /// silent holder nothing. Its acknowledgement is ignored, but not what is released with that.
+    /// silent holder nothing. Its acknowledgement takes no right away, but what is released with it goes.
     pub(super) fn prompt(&mut self, state: &State, ino: Ino, kind: RecallKind) -> Reply {
+        self.prompt_about(state, &Subject::Right { ino, span: Span::Whole, kind })
+    }
+
+    pub(super) fn prompt_about(&mut self, state: &State, subject: &Subject) -> Reply {
         self.sent += 1;
-        let subject = Subject::Right { ino, span: Span::Whole, kind };
-        message(state.recalls().id(self.sent), &subject, Extras::default())
+        message(state.recalls().id(self.sent), subject, Extras::default())
     }
 
     fn insert(&mut self, holder: SessionId, id: RecallId, recall: OpenRecall) {

@@ -48,6 +48,9 @@ impl Leader {
             probe::reached("repeated a recall after a reconnect");
             self.clients.send(session, recall, out);
         }
+        if let Some(prompt) = self.arbiter.prompt_if_unheard(state, session) {
+            self.clients.send(session, prompt, out);
+        }
     }
 
     pub(crate) fn on_spared(&mut self, state: &State, out: &mut VecDeque<Output>) {

@@ -35,8 +35,8 @@ impl State {
         let may_have_more = |&(dir, _): &(Ino, SessionId)| {
             self.tree.contains(dir) && holders.writer(dir).is_none() && !probe::planted(Bug::IgnoreTickets)
         };
-        let unheard = present.chain(tickets.unheard.iter().copied()).filter(may_have_more).collect();
-        self.rights.tickets.unheard = Arc::new(unheard);
+        let unheard = present.chain(tickets.unheard().iter().copied()).filter(may_have_more).collect();
+        self.rights.tickets.set_unheard(Arc::new(unheard));
     }
 
     /// A correct client has ignored any that this leaves out: the grant crossed its release of its last name there.
@@ -60,6 +60,13 @@ impl State {
             self.take_forfeited(session, &right);
             self.rights.give(&mut self.tree, &self.sessions, session, &right);
             self.totals.grants += 1;
+        }
+    }
+
+    /// The holder has acknowledged `recall`, which need not be in the log.
+    pub(super) fn note_ticket_holder_heard(&mut self, holder: SessionId, recall: RecallId) {
+        if recall.is_from(self.recalls.leader_number()) {
+            self.rights.tickets.on_heard(holder);
         }
     }
 

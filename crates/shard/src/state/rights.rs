@@ -267,7 +267,6 @@ impl Rights {
 
     /// The session has restated its early grants to the present leader.
     pub(super) fn on_heard(&mut self, session: SessionId, dir: Ino) {
-        self.tickets.on_heard(session, dir);
         self.edit_split(session, dir, |split| split.on_heard(session));
     }
 

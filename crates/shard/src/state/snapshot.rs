@@ -254,7 +254,7 @@ impl Snapshot {
                     (Item::Tickets(id, held), Some(state)) => {
                         state.rights.tickets.restore(id, held.into_owned())
                     }
-                    (Item::UnheardTickets(all), Some(state)) => state.rights.tickets.unheard = all,
+                    (Item::UnheardTickets(all), Some(state)) => state.rights.tickets.set_unheard(all),
                     (Item::Away(id), Some(state)) => drop(state.away.insert(id)),
                     (Item::Growth(growth), Some(state)) => state.growth = Some(growth),
                     (Item::Revoked(who), Some(state)) => drop(state.revoked.insert(who)),
@@ -313,7 +313,7 @@ impl Snapshot {
             .chain(self.0.away.iter().copied().map(Item::Away))
             .chain(rights.tickets.all().map(|(id, held)| Item::Tickets(id, Cow::Borrowed(held))))
             .chain(
-                Some(&rights.tickets.unheard).filter(|it| !it.is_empty()).cloned().map(Item::UnheardTickets),
+                Some(rights.tickets.unheard()).filter(|it| !it.is_empty()).cloned().map(Item::UnheardTickets),
             )
             .chain(self.0.openings.iter().map(|(key, session)| Item::Opening(key, session)))
             .chain((!self.0.loans.is_unused()).then_some(Item::Loans(Cow::Borrowed(&self.0.loans))))

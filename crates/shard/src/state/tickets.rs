@@ -1,7 +1,8 @@
 //! Who may be given early grants in a crowded directory without writing a name there.
 //!
 //! A *ticket* is in nobody's way while one leader lasts, since that leader knows its own grants. It tells the next whom to ask: each
-//! holder is then *unheard* in that directory, and stands in the way of every free name and of the whole.
+//! holder is then *unheard* in that directory, and stands in the way of every free name and of the whole. It has nothing to give
+//! back that would end this. So the leader asks it for an acknowledgement as soon as it attaches, and sets no deadline.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -21,7 +22,9 @@ pub(crate) struct Tickets {
     /// By live session. One that has expired stays until that session gets another.
     held: CowMap<Held>,
     /// Their sessions are live too.
-    pub(super) unheard: Unheard,
+    unheard: Unheard,
+    /// The same, the other way round.
+    unheard_by_session: Arc<BTreeSet<(SessionId, Ino)>>,
 }
 
 impl Tickets {
@@ -31,6 +34,20 @@ impl Tickets {
 
     pub(crate) fn has_any(&self, session: SessionId, now: Instant) -> bool {
         self.held.get(session.0.into()).is_some_and(|held| held.values().any(|&expiry| now < expiry))
+    }
+
+    pub(super) fn unheard(&self) -> &Unheard {
+        &self.unheard
+    }
+
+    pub(super) fn set_unheard(&mut self, unheard: Unheard) {
+        self.unheard_by_session = Arc::new(unheard.iter().map(|&(dir, session)| (session, dir)).collect());
+        self.unheard = unheard;
+    }
+
+    /// One of the directories in which `session` is unheard.
+    pub(crate) fn unheard_dir_of(&self, session: SessionId) -> Option<Ino> {
+        self.unheard_by_session.range((session, Ino(0))..).next().filter(|it| it.0 == session).map(|it| it.1)
     }
 
     pub(super) fn unheard_in(&self, dir: Ino) -> impl Iterator<Item = SessionId> {
@@ -58,17 +75,17 @@ impl Tickets {
         })
     }
 
-    pub(super) fn on_heard(&mut self, session: SessionId, dir: Ino) {
-        if self.is_unheard(session, dir) {
+    /// A client restates all of its early grants at once.
+    pub(super) fn on_heard(&mut self, session: SessionId) {
+        while let Some(dir) = self.unheard_dir_of(session) {
             Arc::make_mut(&mut self.unheard).remove(&(dir, session));
+            Arc::make_mut(&mut self.unheard_by_session).remove(&(session, dir));
         }
     }
 
     pub(super) fn drop_session(&mut self, session: SessionId) {
         self.held.remove(session.0.into());
-        if self.unheard.iter().any(|it| it.1 == session) {
-            Arc::make_mut(&mut self.unheard).retain(|it| it.1 != session);
-        }
+        self.on_heard(session);
     }
 
     /// In an order that differs between replicas.

@@ -171,6 +171,21 @@ fn a_holder_is_not_waited_for_if_it_was_silent_before_the_election_or_there_was_
 }
 
 #[test]
+fn a_holder_that_has_met_the_new_leader_is_not_waited_for_when_it_falls_silent_later() {
+    let (mut world, a, b) = with_a_ticket(settings());
+    assert_eq!(syncfs(&mut world, b), Ok(()));
+    elect(&mut world);
+    world.run_for(secs(2));
+    world.isolate(a);
+    let (other, began) = (world.add_client(), world.now());
+    must(&mut world, other, async |fs| fs.stat("d").await);
+    assert!(world.now() - began < secs(1));
+    assert_eq!(evictions(&mut world), 0);
+    readmit(&mut world, a);
+    world.audit();
+}
+
+#[test]
 fn the_true_times_are_shown_after_an_election_whoever_has_a_ticket() {
     for asks_itself in [true, false] {
         let (mut world, a, b) = with_a_ticket(settings());
@@ -202,6 +217,7 @@ fn a_holder_whose_session_is_quiet_answers_a_new_leader_at_once() {
     assert!(probe::take_reached().contains_key("went quiet"));
     world.shards().for_each(|shard| world.rotate_leader(shard));
     world.run_for(secs(2));
+    assert!(probe::take_reached().contains_key("prompted an unheard holder of tickets"));
     let began = world.now();
     for dir in dirs {
         must(&mut world, b, async move |fs| fs.touch(&format!("{dir}/x2")).await);
