@@ -27,6 +27,7 @@ const MEMORY: Duration = Duration::from_millis(100);
 const LONGEST_MEMORY: Duration = Duration::from_secs(2);
 
 /// A shell may change something, and then become `mv`. So its name is read again at this many uses of an answer.
+/// After those it counts as one that may be `mv` by now.
 const LOOKS_AT_A_NAME: u16 = 256;
 
 pub(crate) struct Visits {
@@ -60,7 +61,7 @@ pub(crate) struct Visit {
     /// Whether each of its jobs will ask what has become of the stake.
     pub(crate) is_noted: bool,
     pub(crate) writer: Option<Writer>,
-    /// For a change in a session, if that is by `mv`.
+    /// For a change in a session, if that may be by `mv`.
     mover: Option<Writer>,
 }
 
@@ -108,7 +109,9 @@ impl Visits {
         let answer = answers.get_mut(&question).filter(|it| now < it.expiry)?;
         answer.expiry = answer.last_expiry.min(now + MEMORY);
         if answer.looks_left > 0 && answer.visit.mover.is_none() {
-            (answer.looks_left, answer.visit.mover) = (answer.looks_left - 1, Writer::move_by(question.0));
+            answer.looks_left -= 1;
+            let mover = if answer.looks_left > 0 { Writer::move_by } else { Writer::possible_move_by };
+            answer.visit.mover = mover(question.0);
         }
         Some(answer.visit)
     }

@@ -19,6 +19,6 @@ A mount remembers who a thread is for 100 ms, and a shell may make a change and 
 
 **Cost.** `mv` between two mounts syncs the target's mount before each removal that follows a copy, and waits out an outage there. Outside a job, a thread's first changes each read its name from `/proc`, and so does a removal beside another busy mount.
 
-**Left.** `cp` and then `rm`, `rsync --remove-source-files` and Python's `shutil.move` are not ordered. Nor is a `mv` that a shell becomes straight after 256 changes of its own on the target's mount.
+**Left.** `cp` and then `rm`, `rsync --remove-source-files` and Python's `shutil.move` are not ordered. A `mv` that a shell becomes straight after 256 changes of its own was [mended later](busy-shell-becomes-mv.md).
 
 **Tests.** `edges::mv_loses_no_file_between_two_mounts_of_a_machine`. `nor_does_a_copy_and_a_removal…` is expected to fail.

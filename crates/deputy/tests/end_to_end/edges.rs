@@ -185,6 +185,14 @@ fn mv_loses_no_file_between_two_mounts_of_a_machine() {
 }
 
 #[test]
+fn nor_does_mv_that_a_busy_shell_has_become() {
+    let command = "for i in {1..300}; do echo $i; done >mnt1/to/log; exec mv mnt0/from/f mnt1/to/moved";
+    if hears_all() {
+        assert_eq!(lose_the_target_of(command), "saved\n");
+    }
+}
+
+#[test]
 #[should_panic(expected = "known issue: the only copy is removed")]
 fn nor_does_a_copy_and_a_removal_between_two_mounts_of_a_machine() {
     let known = "known issue: the only copy is removed";

@@ -87,7 +87,12 @@ impl Writer {
     pub(super) fn move_by(thread: u32) -> Option<Writer> {
         let mut name = [0; 4];
         let len = File::open(format!("/proc/{thread}/comm")).and_then(|mut it| it.read(&mut name)).ok()?;
-        let process = Pid::from_raw(thread.cast_signed()).filter(|_| name[..len] == *b"mv\n")?;
+        (name[..len] == *b"mv\n").then(|| Writer::possible_move_by(thread))?
+    }
+
+    /// The one that `thread` is once it runs `mv`, since its number outlasts `exec`. `None` unless it leads its process.
+    pub(super) fn possible_move_by(thread: u32) -> Option<Writer> {
+        let process = Pid::from_raw(thread.cast_signed())?;
         let number = pidfd_open(process, PidfdFlags::empty()).and_then(fstat).ok()?.st_ino;
         Some(Writer::Move(number as u32))
     }
