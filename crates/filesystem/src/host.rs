@@ -161,8 +161,8 @@ pub trait Kernel {
     /// For any directory that it has under that name.
     async fn mounted_at(&self, name: Name) -> Mounted;
 
-    /// Whether `thread` may see a mount below a directory that it has under that name.
-    async fn has_mounts_below(&self, thread: Tid, name: Name) -> bool;
+    /// Whether `thread` may see a mount below a directory that it is renaming.
+    async fn has_mounts_below(&self, thread: Tid, moved: Dentry) -> bool;
 
     /// The size that the kernel has, with no request.
     async fn cached_size(&self, node: NodeId) -> Result<u64>;

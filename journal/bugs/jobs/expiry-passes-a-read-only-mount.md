@@ -18,7 +18,7 @@
 | Look for mounts in SRC before the exchange | A rename can come between the two |
 | Tell the servers of the mount points | They come and go with no call to the mount, and on every machine |
 
-**Cost.** A directory's move into a kept tree reads one table of mounts, or all of them from a user namespace. The look goes by the directory's name, so a mount below another of that name gives a needless `EXDEV`. A sandbox's publication is work on the machine's mount, and syncs that.
+**Cost.** A directory's move into a kept tree reads one table of mounts, or all of them from a user namespace. The look went by the directory's name alone, which [stopped plain publications](namesake-stops-a-publication.md). A sandbox's publication is work on the machine's mount, and syncs that.
 
 **Not covered.** A program outside the sandbox may remove or replace a tree into which the user has moved such a directory, as on any file system. Another machine's job with that cache is such a program.
 

@@ -3,7 +3,8 @@
 use std::fs;
 use std::process::Command;
 
-use deputy_local::Node;
+use deputy_local::{Condition, Node};
+use rustix::process::Signal;
 
 use crate::harness::{NO_TIMEOUTS, TestCluster, bash, eventually};
 use crate::jobs::Job;
@@ -52,6 +53,70 @@ fn a_cache_into_which_a_sandbox_has_moved_its_mount_is_not_replaced() {
     );
     await_removals(&cluster);
     assert_eq!(keys(&cluster), "./home/caches/uv/project/fixed/key\n");
+}
+
+/// Has root run two jobs in `dir` with the cache `caches/web`, after `prelude`. Returns their statuses, and what the cache then has.
+fn publish_twice(prelude: &str, dir: &str) -> String {
+    let cluster = TestCluster::up("--servers 1 --shards 1 --mounts 2");
+    let script = format!(
+        r#"unshare --mount --propagation slave bash -ec '{prelude}
+            for k in 1 2; do deputy run mnt0/{dir} --cache mnt0/caches/web:c -- touch c/$k && echo 0 || echo $?; done'
+        ls mnt0/caches/web"#
+    );
+    on_the_worker(&cluster, &script).replace('\n', " ")
+}
+
+#[test]
+fn a_cache_is_published_though_its_name_is_in_the_path_of_its_job() {
+    assert_eq!(publish_twice("", "jobs/web/tree/$k"), "0 0 1 2 ");
+}
+
+#[test]
+fn a_cache_is_published_though_its_name_is_in_the_path_of_another_mount() {
+    let prelude = "for it in mnt0/{project,jobs}/web/tmp; do mkdir -p $it; mount -t tmpfs none $it; done";
+    assert_eq!(publish_twice(prelude, "jobs/web"), "0 0 1 2 ");
+}
+
+#[test]
+#[should_panic(expected = "known issue: a namesake")]
+fn a_cache_is_published_though_its_name_is_in_a_path_on_a_second_deputy_mount() {
+    let said =
+        publish_twice("mkdir -p mnt1/project/web/tmp; mount -t tmpfs none mnt1/project/web/tmp", "job");
+    assert!(said.starts_with("0 "), "{said}");
+    assert_eq!(said, "0 0 1 2 ", "known issue: a namesake stops it");
+}
+
+#[test]
+fn a_sandbox_publishes_a_cache_that_has_the_name_of_a_directory_with_a_mount() {
+    let Some(cluster) = cluster_with_a_project("") else { return };
+    let script = "mv caches/uv caches/project; deputy run job --cache caches/project:c -- touch c/new; ls caches/project";
+    assert_eq!(all_it_says(sandbox(&cluster, script)), "new\nold\n");
+}
+
+/// Has a sandbox start a job with a cache, and run `script`. Returns the status of that job's end, on the machine's next mount.
+fn finish_after_a_restart(cluster: &TestCluster, script: &str) -> String {
+    let script = format!(
+        "deputy job start job --cache caches/uv:uv; deputy job exec job -- touch uv/new; {script}; sync -f .; echo; read"
+    );
+    let mut user = Job::start(&mut sandbox(cluster, &script));
+    assert_eq!(user.line(), "");
+    cluster.signal(&[Node::Mount(0)], Signal::TERM, Condition::Dead);
+    cluster.revive();
+    on_the_worker(cluster, "status as 4321 deputy job finish mnt0/home/job")
+}
+
+#[test]
+fn a_sandboxs_cache_is_published_after_a_restart_of_the_machines_mount() {
+    let Some(cluster) = cluster_with_a_project("--mounts 2") else { return };
+    assert_eq!(finish_after_a_restart(&cluster, "true"), "0\n");
+    assert_eq!(bash(&cluster.mount(1), "ls home/caches/uv"), "new\nold\n");
+}
+
+#[test]
+fn no_restart_has_a_cache_replaced_into_which_a_sandbox_has_moved_its_mount() {
+    let Some(cluster) = cluster_with_a_project("--mounts 2") else { return };
+    assert_eq!(finish_after_a_restart(&cluster, "mv project caches/uv"), "1\n");
+    assert_eq!(bash(&cluster.mount(1), "ls home/caches/uv"), "old\nproject\n");
 }
 
 #[test]

@@ -15,13 +15,14 @@ impl<H: Host> Filesystem<H> {
             return Box::pin(self.claimed_exchange(origin, from, to)).await.map(Cacheable::untracked);
         }
         let (old, new, origin) = (self.place(&from), self.place(&to), origin.about(from.parent));
+        let names = [from.clone(), to.clone()];
         let halves = self.with(|cache| cache.begin_exchange(origin.request, from, to)).await;
         for half in &halves {
             self.await_recipients(&self.inspect_cache(|cache| cache.movers_ahead_of(half))).await;
         }
         let call = || op::Rename { from: old.clone(), to: new.clone(), victim: Victim::Exchanged };
         let attempt = |origin| self.call(origin, call());
-        let outcome = self.move_unless_mounted_in(origin, &[&old.name, &new.name], attempt).await;
+        let outcome = self.move_unless_mounted_in(origin, &names, attempt).await;
         self.changed(origin, new.dir);
         let moved = outcome.iter().flat_map(|it| [it.ino, it.replaced.unwrap_or(it.ino)]);
         for (half, ino) in Vec::from_iter(halves.iter().zip(moved)) {

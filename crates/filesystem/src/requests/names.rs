@@ -4,7 +4,7 @@ use bytes::Bytes;
 use deputy_client::{Found, LookupResult, NewInode, Operation, Stat, Unnamed, Victim, op};
 use deputy_kernel_cache::{Cycle, Dentry, EntryFor, NodeId, Reply, Source};
 use deputy_proto::probe::Defence;
-use deputy_proto::{Ino, Kind, Name};
+use deputy_proto::{Ino, Kind};
 
 use super::attributes::attr_reply;
 use super::revalidations::LOOK_INTERVAL;
@@ -344,6 +344,7 @@ impl<H: Host> Filesystem<H> {
         }
         let (old, new, origin) = (self.place(&from), self.place(&to), origin.about(from.parent));
         let in_mind = self.inspect_cache(|cache| cache.file_in_mind(origin.request.thread, &to));
+        let moved = [from.clone()];
         let rename = self.with(|cache| cache.begin_rename(origin.request, origin.id, from, to)).await;
         let rename = rename.map_err(|error| errno(error, false))?;
         let movers = self.inspect_cache(|cache| cache.movers_ahead_of(&rename));
@@ -357,7 +358,7 @@ impl<H: Host> Filesystem<H> {
         };
         self.cache.lock().begin_removal();
         let attempt = |origin| self.call_sparing(origin, rename.victim, &call);
-        let outcome = self.move_unless_mounted_in(origin, &[&old.name], attempt).await;
+        let outcome = self.move_unless_mounted_in(origin, &moved, attempt).await;
         if let Ok(Unnamed { ino, .. }) = outcome
             && self.host.drops_names_at_once()
         {
@@ -396,7 +397,7 @@ impl<H: Host> Filesystem<H> {
     pub(super) async fn move_unless_mounted_in<F: Future<Output = Result<Unnamed>>>(
         &self,
         mut origin: Origin,
-        names: &[&Name],
+        names: &[Dentry],
         attempt: impl Fn(Origin) -> F,
     ) -> Result<Unnamed> {
         origin.may_have_mounts = true;
@@ -405,7 +406,7 @@ impl<H: Host> Filesystem<H> {
                 Err(INTO_KEPT_TREE) => origin.may_have_mounts = false,
                 outcome => return outcome,
             }
-            for &name in names {
+            for name in names {
                 if Box::pin(self.host.has_mounts_below(origin.request.thread, name.clone())).await {
                     return Err(Errno::XDEV);
                 }

@@ -281,8 +281,14 @@ impl Cache {
         let Some(Sight { namespace, dir }) = &self.sight else {
             return self.acting(|| Ok(take_place(bench, self.parent(), name)?));
         };
+        let seen = match self.acting(|| Ok(enter(dir.as_fd(), new)))? {
+            // The machine's mount has ended, and nothing moves on that view any more. In that namespace its mounts still count, by name.
+            Err(Errno::NOTCONN) => {
+                return namespace.visit(|_| self.acting(|| Ok(take_place(bench, self.parent(), name)?)));
+            }
+            seen => seen?,
+        };
         let exchange = || {
-            let seen = enter(dir.as_fd(), new)?;
             ensure!(inode(seen.as_fd())? == inode(bench)?, "{} has been moved", new.display());
             Ok(take_place(seen.as_fd(), dir.as_fd(), name)?)
         };

@@ -9,7 +9,7 @@ use anyhow::{Result, bail, ensure};
 use rustix::fs::CWD;
 
 use super::graft::{find, inode};
-use crate::kernel::{Inside, MountNamespace, MountTable, mount_id};
+use crate::kernel::{MountNamespace, MountTable, mount_id};
 
 /// A directory on a view that has mounts on it, which a rename may bring into that directory.
 pub(super) struct Sight {
@@ -34,15 +34,8 @@ impl Sight {
         Ok(Sight { namespace: self.namespace.try_clone()?, dir: self.dir.try_clone()? })
     }
 
-    /// Where something is mounted in the directory, from there. A job's public mount shows what lies beneath it, and is left out.
     pub(super) fn mountpoints(&self) -> Result<BTreeSet<PathBuf>> {
-        let view = mount_id(self.dir.as_fd())?;
-        let within = self.namespace.visit(|inside| inside.table_within(self.dir.as_fd()))?;
-        // A view that has been unmounted seems to have no mounts on it, and never comes back. So this one is read second.
-        let table = self.namespace.visit(Inside::table)?;
-        ensure!(table.get(view).is_some(), "its mount has left the caller's namespace");
-        let own = within.children(view).filter(|it| !table.is_public(it));
-        Ok(own.map(|it| it.mountpoint.iter().skip(1).collect()).collect())
+        self.namespace.mountpoints_in(self.dir.as_fd())
     }
 }
 

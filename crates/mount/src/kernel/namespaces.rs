@@ -1,10 +1,11 @@
 //! What a mount must see to if it runs in a container.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::{self, Read};
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, FromRawFd, OwnedFd};
 use std::os::unix::fs::MetadataExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::mpsc;
 use std::time::Duration;
 use std::{iter, thread};
@@ -183,6 +184,17 @@ impl MountNamespace {
         let top = found.recv_timeout(TIME_TO_WALK)??;
         ensure!(mount_id(top.as_fd())? == mount.id, "the path leads to another mount");
         Ok(top)
+    }
+
+    /// Where something is mounted in `dir`, from there. A job's public mount shows what lies beneath it, and is left out.
+    pub(crate) fn mountpoints_in(&self, dir: BorrowedFd<'_>) -> Result<BTreeSet<PathBuf>> {
+        let view = mount_id(dir)?;
+        let within = self.visit(|inside| inside.table_within(dir))?;
+        // A view that has been unmounted seems to have no mounts on it, and never comes back. So this one is read second.
+        let table = self.visit(Inside::table)?;
+        ensure!(table.get(view).is_some(), "its mount has left the caller's namespace");
+        let own = within.children(view).filter(|it| !table.is_public(it));
+        Ok(own.map(|it| it.mountpoint.iter().skip(1).collect()).collect())
     }
 
     /// Does `work` on a thread that has entered it, at its root. `/proc` may be anything there.

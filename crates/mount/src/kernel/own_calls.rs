@@ -205,7 +205,7 @@ fn change_nothing(inode: BorrowedFd<'_>) -> Result<(), Errno> {
 
 /// Fails with `ESTALE` if the kernel has no such inode.
 #[allow(unsafe_code)]
-fn open_node(anchor: BorrowedFd<'_>, node: NodeId, access: i32) -> io::Result<OwnedFd> {
+pub(super) fn open_node(anchor: BorrowedFd<'_>, node: NodeId, access: i32) -> io::Result<OwnedFd> {
     const FILEID_INO64_GEN: u32 = 0x81;
     let (bytes, generation) = (12, 0);
     // A `struct file_handle`, with what FUSE puts into one.

@@ -552,9 +552,9 @@ impl Kernel for Linux {
         self.pool.unblock(move || mounted_at(device, OsStr::from_bytes(&name))).await
     }
 
-    async fn has_mounts_below(&self, thread: Tid, name: Name) -> bool {
+    async fn has_mounts_below(&self, thread: Tid, Dentry { parent, name }: Dentry) -> bool {
         let device = self.own_calls().device_number();
-        self.pool.unblock(move || has_mounts_below(device, thread, OsStr::from_bytes(&name))).await
+        self.pool.unblock(move || has_mounts_below(device, thread, parent, OsStr::from_bytes(&name))).await
     }
 
     async fn cached_size(&self, node: NodeId) -> Result<u64> {

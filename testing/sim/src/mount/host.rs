@@ -245,7 +245,7 @@ impl Kernel for Daemon {
         Mounted::Nowhere
     }
 
-    async fn has_mounts_below(&self, _: Tid, _: Name) -> bool {
+    async fn has_mounts_below(&self, _: Tid, _: Dentry) -> bool {
         false
     }
 
