@@ -48,4 +48,4 @@ We weighed a gentler rule: take only the ticket, and evict the mount if it later
 | Segments for a change | 0.396; 0.393; 0.393 | 0.367; 0.367; 0.369 |
 | Servers, µs for a change | 46.9; 45.1; 44.2 | 42.6; 40.3; 40.3 |
 
-**Tests.** The simulator's `tickets.rs`. Three quarters of the seeds give a ticket beside one other writer, and a third of all let it expire in a second. The seeds and a scenario catch the planted bug `IgnoreTickets`.
+**Tests.** The simulator's `tickets.rs`. Three quarters of the seeds give a ticket beside one other writer, and a third of all let it expire in a second. A scenario catches the planted bug `IgnoreTickets`, but **none of 1,200 seeds does.** A test that the seeds catch it passed at first, probably only through the mistake above, and was removed. So the rules for a new leader rest on the scenarios and on a tester.

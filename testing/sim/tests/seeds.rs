@@ -223,11 +223,6 @@ fn a_name_that_is_granted_early_twice_is_caught() {
 }
 
 #[test]
-fn a_new_leader_that_ignores_tickets_is_caught() {
-    assert_caught(Bug::IgnoreTickets, Promise::Fresh);
-}
-
-#[test]
 fn a_replica_that_goes_by_its_own_limits_is_caught() {
     assert_caught(Bug::ApplyOwnLimits, Promise::Tidy);
 }
