@@ -3,7 +3,7 @@
 **Problem.** `bench-collapse mounts-20000` saved 8 to 28% of what was offered, and `crowd` fell to 39%. In the plain farm, renewals were 57% of all requests.
 [The earlier work](upkeep.md) had blamed leases, and proposed one for each mount. Counting showed that leases were the smaller part in all three cases.
 
-Every figure here is from one run. The builds were not run in turn, and the figures for the start are from earlier runs.
+Unless it says otherwise, each figure is from one run, and those for the start are from earlier runs.
 
 | | Before | At 56226a59, on a quiet machine of 32 cores | Goal |
 |---|---|---|---|
@@ -48,6 +48,7 @@ A stamp is kept only for a connection that has resumed no session and asked only
 
 - An unsynced change can reach the log up to 0.2 s later. With a home, a mount that trickles sends a first change to another shard after up to 0.9 s, and not 0.1 s.
 - A busy mount has as little of its lease left as an idle one: at least 1.1 s, and not 1.5.
+- A busy mount sends a mark for about one batch in ten, by count, which only looks like a trickle. Each has a trunk written at once.
 - A mount of an earlier build sends no marks. A busy leader can keep its batch for up to 0.1 s if that comes just after its routine renewal.
 - With over 50 urgent renewals a second on a shard, or 320 at a home, a call that waits for a lease can wait 0.1 s longer at each.
 
@@ -72,7 +73,8 @@ A stamp is kept only for a connection that has resumed no session and asked only
 Each second had 93,000 urgent renewals, 68,000 notices of long queues and 20,000 pings, for 9,100 batches. Its eviction was not traced, since the logs were not kept. Earlier builds had none in three runs.
 
 Three mends followed. Renewals through a home stay routine up to a round trip of 0.75 s. A leader tells of its queue only those who have missed a renewal, or have a recall. A mount whose pings show no distance sends them every 8 s.
-They are measured with the other [hard cases](../../measurements/overload.md).
+They were not timed apart. With them, 6,000 mounts on six servers and four cores saved 100, 73 and 98% of their offer, where d7f885f4 saved 63, 31 and 36%.
+Those ran in turn, with seeds 1 to 3, on a machine that was busy with other work, and the later build has the day's other gains too. Nobody was evicted.
 
 By count, 32 servers with 256 shards have about 130,000 wake-ups a second with no client at all, half of them for 7,424 spares that poll their leaders. Measuring and reporting room for all 8,192 replicas took 1.4 cores more.
 That upkeep grows as servers times shards. On a host that withheld half of its processor time, this cluster did not form within 90 s.
