@@ -21,7 +21,7 @@ Neither change bears on an answer. A leader moves as at any order, and a tree co
 
 ## What it gained
 
-It has no figure by itself. In a run of 90 s with other changes, five of the leaders that it moved left three of the slow servers, and each move was carried out within 2 s. No leader's thread was then busy for over 80% of the time, where one had been for 98%.
+It has no figure by itself. In a run of 90 s with other changes, it moved six leaders, each within 2 s. Four left the three slowest servers, and one went to such a server once that had room. No leader's thread was then busy for over 80% of the time, where one had been for 98%.
 Trees that are on a shard stay there, so with whole jobs it takes minutes to spare one.
 
 **Cost.** At most a sixth of the shards get no new trees, so the others may need a fifth more memory. A new mount that first picks such a shard spends one more round trip.
