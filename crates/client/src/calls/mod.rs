@@ -24,6 +24,8 @@ pub(crate) struct Calls {
     write_wait: Option<(Instant, WriteWait)>,
     /// Those that are an `fsync` or a `syncfs` under way.
     syncs: BTreeSet<Ticket>,
+    /// Those that wait for the answer to a query.
+    askers: BTreeSet<Ticket>,
     /// The stage in which the oldest of them has been since the last input.
     sync_wait: Option<(Instant, SyncStage)>,
 }
@@ -92,6 +94,8 @@ impl Calls {
         }
         if call.state.sync().is_some() {
             self.syncs.insert(call.state.ticket());
+        } else if matches!(wait, Wait::Answer(_)) {
+            self.askers.insert(call.state.ticket());
         }
         self.waiting.insert(call.state.ticket(), call);
     }
@@ -128,6 +132,7 @@ impl Calls {
         let call = self.waiting.remove(&ticket).expect("it is waiting");
         self.writes.remove(&ticket);
         self.syncs.remove(&ticket);
+        self.askers.remove(&ticket);
         if call.state.is_clearing_the_way() {
             rt.waiters_mut().wake(Wait::Relocation);
         }
@@ -136,6 +141,11 @@ impl Calls {
 
     pub(crate) fn len(&self) -> usize {
         self.waiting.len()
+    }
+
+    /// A call that has sent a query does not: that pushes on whatever is ahead of it, and a recall asks for anything else.
+    pub(crate) fn may_any_await_a_batch(&self) -> bool {
+        self.waiting.len() > self.askers.len()
     }
 
     pub(crate) fn is_empty(&self) -> bool {

@@ -1,6 +1,6 @@
 //! Marking the requests that a sync waits for (`session/marks.rs`). A search for contents marks its own questions.
 //!
-//! A trickle may be kept for longer, so a mark follows that while any call, recall or unlock waits (`session/trickle.rs`).
+//! A trickle may be kept for longer, so a mark follows that while a recall, an unlock or a call with no query waits (`session/trickle.rs`).
 
 use deputy_proto::{Intent, Query, Request, ShardId, probe};
 
@@ -36,8 +36,11 @@ impl Client {
     /// For when all other events have been polled, so that one mark follows all of a shard's requests.
     pub(super) fn next_mark(&mut self) -> Option<Event> {
         let Base { rt, sessions, handles, .. } = &mut self.base;
-        let is_awaited =
-            || !self.calls.is_empty() || !self.recalls.is_empty() || handles.lock_line().has_unlocks();
+        let is_awaited = || {
+            self.calls.may_any_await_a_batch()
+                || !self.recalls.is_empty()
+                || handles.lock_line().has_unlocks()
+        };
         for shard in sessions.take_trickling(rt.now(), is_awaited) {
             probe::reached("hurried a trickle");
             sessions.mark_in_any_case(shard);
