@@ -20,7 +20,6 @@ impl Sessions {
     pub(crate) fn on_hashed(&mut self, rt: &mut Runtime, Hashed { pack, chunks }: Hashed) {
         if let Some(stream) = self.sessions[usize::from(pack.shard.0)].stream_of(pack) {
             stream.on_hashed(pack.batch, chunks);
-            // Its question may end a silence of the index that was long ago.
             rt.waiters_mut().wake(Wait::Ready);
             self.advance_searches(rt, pack.shard);
         }
@@ -113,6 +112,10 @@ impl Sessions {
     pub(super) fn advance_searches(&mut self, rt: &mut Runtime, shard: ShardId) {
         let found_before = rt.counters().found_bytes;
         let (questions, offers) = self.sessions[usize::from(shard.0)].advance_searches(rt, &mut self.index);
+        if !questions.is_empty() {
+            // A question may end a silence of the index that was long ago.
+            rt.waiters_mut().wake(Wait::Ready);
+        }
         questions.into_iter().for_each(|question| self.send_if_attached(rt, shard, question));
         offers.into_iter().for_each(|offer| self.offer(rt, shard, offer));
         if self[shard].take_search_marks() {

@@ -86,6 +86,8 @@ impl Delivery {
             diverted: None,
         };
         rt.counters_mut().sealed_bytes += delivery.len() as u64;
+        // Bytes that will probably be found leave room for a write as soon as they are sought.
+        rt.waiters_mut().wake(Wait::Ready);
         // Once prepared it can't change its form, and only its own pack could be put back in a new era.
         let may_share = !matches!(records.last(), Some(Record::Prepare { .. }));
         let chunks = if may_share { chunks_of(records) } else { Vec::new() };
