@@ -17,7 +17,7 @@ A directory that everybody may write to stops only root, or any user could close
 
 **Found by** a tester of that fix. A user other than root could still rename a directory above the file.
 
-**Fix.** The mount notes in which directory it had last seen the file. A user's renaming of a directory follows that one, and the one in which the file has been seen since, up to the root. It is refused if it meets the renamed directory, and that one still names the file. The cache forgets a file's directory with its right, which is just when stores are lost, so the first try knew none. It is now kept from the `open` on.
+**Fix.** The mount notes in which directory it had last seen the file. A user's renaming of a directory follows that one, and the one in which the file has been seen since, up to the root. It is refused if it meets the renamed directory, and that one still names the file. The cache forgets a file's directory with its right, which is just when stores are lost, so the first try knew none. It is now kept from the `open` on. A second tester moved the file after that, so each rename and lookup renews it.
 Other mounts' moves above it are heeded, and a loss stops no rename elsewhere.
 
 To search the renamed tree would find every name of the file. But it would take rights on a whole tree for each rename, and any user could bring that about.
@@ -26,4 +26,4 @@ To search the renamed tree would find every name of the file. But it would take 
 
 **What is left.** A name of the file that this mount has not used: a hard link, or one that another mount has moved it to.
 
-**Test.** `open_files::a_users_lost_store_keeps_another_user_from_publishing_the_directories_above_it_and_no_other`.
+**Test.** `open_files::a_users_lost_store_keeps_another_user_from_publishing_the_directories_above_it_and_no_other`, and `…_the_directory_that_it_was_moved_to`.

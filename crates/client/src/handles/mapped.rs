@@ -19,8 +19,8 @@ pub(crate) struct MappedFile {
     stale: RangeSet<u64>,
     /// What this client has written past the pages. It is absent until one has been filled.
     bypassed: Option<RangeSet<u64>>,
-    /// The directory in which it was last opened. The cache forgets that with its right on the file.
-    pub(crate) opened_in: Option<Ino>,
+    /// The directory in which it was last seen. The cache forgets that with its right on the file.
+    pub(crate) seen_in: Option<Ino>,
 }
 
 impl MappedFile {

@@ -40,7 +40,7 @@ pub(super) fn lookup(at: &mut Attempt<'_>, place: &Place) -> OpResult<LookupResu
         return Ok(LookupResult::Absent);
     };
     at.call.note_found(target);
-    at.wb.cache.note_place(place, target);
+    at.wb.note_place(place, target);
     if at.call.has_blocked() {
         at.findings.on_found(place, target.ino);
         at.read_ahead.handovers().on_found(place, target.ino, at.wb.rt.now());

@@ -70,7 +70,18 @@ impl Writeback<'_> {
 
     /// The part of applying a rename that concerns no one shard.
     pub(super) fn note_moved(&mut self, change: &Change) {
-        change.named().for_each(|(to, target)| self.cache.note_place(to, target));
+        change.named().for_each(|(to, target)| self.note_place(to, target));
+    }
+
+    /// Notes that `target` has been found or put at `place`.
+    #[inline]
+    pub(crate) fn note_place(&mut self, place: &Place, target: Target) {
+        self.cache.note_place(place, target);
+        if self.handles.may_have_stores()
+            && let Some(mapped) = self.handles.mapped(target.ino)
+        {
+            mapped.seen_in = Some(place.dir);
+        }
     }
 
     /// Writes `data`, whose end must be a valid size. If the open batch is ripe, it ends where a chunk does, and so

@@ -787,6 +787,26 @@ fn a_users_lost_store_keeps_another_user_from_publishing_the_directories_above_i
 }
 
 #[test]
+fn a_users_lost_store_keeps_another_user_from_publishing_the_directory_that_it_was_moved_to() {
+    for mover in [0, 1] {
+        let cluster = TestCluster::up(&format!("--mounts 2 {NO_TIMEOUTS}"));
+        let (paths, mounts) = (shared_file(&cluster), [0, 1].map(|k| cluster.mount(k)));
+        bash(
+            cluster.layout.root(),
+            "chmod 755 .; mkdir mnt0/stage; chmod 777 mnt0 mnt0/*; chmod 666 mnt0/dir/f",
+        );
+        let move_it = || {
+            fs::rename(&paths[mover], mounts[mover].join("stage/f")).unwrap();
+            assert!(mounts[1 - mover].join("stage/f").exists());
+        };
+        let outcomes = as_user(|| store_to_pages_of_readers_after(&paths, move_it));
+        let loser = outcomes.iter().position(|it| *it == Err(Errno::IO)).unwrap();
+        let said = bash(&mounts[loser], "setpriv --reuid 4321 mv stage published 2>&1 || :");
+        assert!(said.contains("Input/output"), "mount {mover} has moved it, and {loser} has lost");
+    }
+}
+
+#[test]
 #[should_panic(expected = "known issue: it is published without the store")]
 fn a_users_lost_store_keeps_another_user_from_publishing_in_everybodys_directory() {
     let cluster = TestCluster::up(&format!("--mounts 2 {NO_TIMEOUTS}"));
@@ -809,8 +829,14 @@ fn a_users_lost_store_keeps_that_users_setuid_helper_from_publishing() {
 
 /// Returns what `msync` gives on each mount.
 fn store_to_pages_of_readers(paths: &[PathBuf; 2]) -> [Result<(), Errno>; 2] {
+    store_to_pages_of_readers_after(paths, || ())
+}
+
+/// The same, with `meanwhile` between the mapping and the first use.
+fn store_to_pages_of_readers_after(paths: &[PathBuf; 2], meanwhile: impl FnOnce()) -> [Result<(), Errno>; 2] {
     let mappings = paths.each_ref().map(|it| Mapping::new(&open_both_ways(it), ProtFlags::WRITE).unwrap());
     let views = paths.each_ref().map(|it| Mapping::view(&File::open(it).unwrap()));
+    meanwhile();
     assert_eq!(views.each_ref().map(|it| it.load(0)), [0, 0]);
     mappings.iter().enumerate().for_each(|(at, mapping)| mapping.store(at, 1));
     let outcomes = mappings.each_ref().map(Mapping::sync);
