@@ -116,6 +116,7 @@ Each has the problem, what was tried, the numbers and the wrong guesses.
 
 ### Replication
 
+- [Fewer packets and wake-ups between servers](decisions/replication/cheaper-commits.md)
 - [Replicas notice when their effects differ](decisions/replication/comparing-replicas.md)
 - [A dead server loses its vote](decisions/replication/dead-voters.md)
 - [Quick elections, and none without cause](decisions/replication/elections.md)
@@ -159,6 +160,7 @@ Each has the problem, what was tried, the numbers and the wrong guesses.
 - [A slow upload is not the holder's failure](decisions/rights/slow-uploads.md)
 - [Tickets: an early grant for a client that holds no name](decisions/rights/tickets.md)
 - [Times that `tar` and `make` compare](decisions/rights/times-that-tools-compare.md)
+- [The upkeep of crowds](decisions/rights/upkeep-of-crowds.md)
 - [Upkeep that follows the work](decisions/rights/upkeep.md)
 
 ### Shards
@@ -177,6 +179,7 @@ Each has the problem, what was tried, the numbers and the wrong guesses.
 - [Order across shards](decisions/shards/order-across-shards.md)
 - [Packing inodes and entries](decisions/shards/packed-inodes.md)
 - [Pauses that grow with the round trip](decisions/shards/pauses-by-the-round-trip.md)
+- [Processor time for a change, and for a name](decisions/shards/processor-time-for-a-change.md)
 - [Questions go through the log](decisions/shards/questions-through-the-log.md)
 - [Short records, and what a change still costs](decisions/shards/short-records.md)
 - [Spreading directories over shards](decisions/shards/spreading-over-shards.md)
@@ -260,12 +263,14 @@ Each says how it showed, its cause, its fix and its test. [The open ones](../doc
 - [Throttled reads made writers delete confirmed packs, and send them again](bugs/contents/throttled-checks-resend-packs.md)
 - [A shared pack counted as mended on a try that the store never confirmed](bugs/contents/unconfirmed-mend-counts.md)
 - [One bad byte on an S3 service's disk hung readers for good](bugs/contents/unreadable-object-hangs-readers.md)
+- [A write slept although there was room for it](bugs/contents/write-sleeps-beside-room.md)
 
 ### Jobs
 
 - [In a job, an ACL was not enforced just after its file had lost another name](bugs/jobs/acl-after-an-unlink.md)
 - [In a job, `setfacl` had no effect on a file that was being written](bugs/jobs/acl-beside-a-writer.md)
 - [Appends in a claim: in parts, and covered after a kill](bugs/jobs/appends-in-a-claim.md)
+- [`mv` between two mounts could lose a synced file if a busy shell became it](bugs/jobs/busy-shell-becomes-mv.md)
 - [A cache with `..` in its path was not published](bugs/jobs/cache-path-leads-through-a-removed-directory.md)
 - [A chrooted process outlived its killed job](bugs/jobs/chrooted-process-outlives-its-job.md)
 - [Another mount's rename detached a job's claim](bugs/jobs/claim-is-detached.md)
@@ -288,6 +293,7 @@ Each says how it showed, its cause, its fix and its test. [The open ones](../doc
 - [Expiry removed a file from a tree whose rescue was synced](bugs/jobs/expiry-removes-a-rescued-file.md)
 - [A look that failed counted as a safe answer](bugs/jobs/failed-looks-counted-as-safe.md)
 - [In a job, a failed `rmdir` froze a directory's permissions](bugs/jobs/failed-removal-freezes-permissions.md)
+- [`--force` hung on the machine of a job whose daemon was paused](bugs/jobs/force-waits-for-a-paused-daemon.md)
 - [`deputy remove --force` took memory by the square of the depth](bugs/jobs/forced-removal-of-a-deep-tree.md)
 - [In a job, a former owner could `chmod` a directory that `unpack` had given away](bugs/jobs/former-owner-after-unpack.md)
 - [Full servers removed no kept tree](bugs/jobs/full-servers-remove-no-kept-tree.md)
@@ -331,6 +337,7 @@ Each says how it showed, its cause, its fix and its test. [The open ones](../doc
 - [One moved mount point failed the tree commands all over a worker](bugs/jobs/moved-mount-point-fails-commands.md)
 - [`deputy jobs` left out a job whose directory was moving](bugs/jobs/moving-job-is-not-listed.md)
 - [`mv` between two mounts of one machine could lose a synced file](bugs/jobs/mv-between-two-mounts.md)
+- [A cache was never published again if its name was in another mount's path](bugs/jobs/namesake-stops-a-publication.md)
 - [A test started its next job while the agent of `--on-loss` still ran](bugs/jobs/next-job-starts-before-the-agent-ends.md)
 - [No job started on a subdirectory's mount after a rename above it](bugs/jobs/no-job-on-a-moved-subdirectory.md)
 - [A sidecar got old answers for good after its job's end](bugs/jobs/old-answers-after-a-jobs-end.md)
@@ -354,6 +361,7 @@ Each says how it showed, its cause, its fix and its test. [The open ones](../doc
 - [Beside `unpack`, a job's rename moved the wrong file](bugs/jobs/rename-beside-unpack.md)
 - [A kept tree that was renamed away and back was removed](bugs/jobs/renamed-tree-still-expires.md)
 - [A well-timed rename had a job uncover a sandbox's mounts](bugs/jobs/renames-hide-a-mount.md)
+- [A user's cache was not published after a restart of the machine's mount](bugs/jobs/restart-stops-a-publication.md)
 - [Regular restarts put a tree's removal off for good](bugs/jobs/restarts-put-expiry-off.md)
 - [No job started beside a bind mount whose directory had gone](bugs/jobs/retired-bind-mount-stops-jobs.md)
 - [A user's overlay gave root's rights, and a run that was cut short published its cache](bugs/jobs/rights-and-caches-on-a-second-reading.md)
@@ -708,6 +716,7 @@ Each says how it showed, its cause, its fix and its test. [The open ones](../doc
 - [Two mounts both locked the bytes at a file's end](bugs/rights/lock-from-the-old-end.md)
 - [A lock refused another mount just after its last `close`](bugs/rights/lock-refused-after-its-close.md)
 - [W10: a lock was refused after its holder had let go](bugs/rights/lock-refused-after-its-unlock.md)
+- [A waiter for a lock was passed by a younger one](bugs/rights/lock-waiter-loses-its-place.md)
 - [A lookup hid the times of a finished directory](bugs/rights/lookup-hides-a-directorys-times.md)
 - [A loss did not reach the next mount in another container](bugs/rights/loss-stays-in-a-container.md)
 - [A read of a lost file gave `ESTALE` instead of `EIO`](bugs/rights/lost-file-reads-as-stale.md)
@@ -740,6 +749,7 @@ Each says how it showed, its cause, its fix and its test. [The open ones](../doc
 - [With five servers, a leader that clients could not reach stayed](bugs/rights/stranded-at-a-spare.md)
 - [A mount that had just become far away was evicted](bugs/rights/sudden-distance-goes-unseen.md)
 - [Three holders that fail in turn keep a reader waiting (open)](bugs/rights/three-holders-in-turn.md)
+- [The holder of a ticket stayed unheard for good](bugs/rights/ticket-holder-stays-unheard.md)
 - [A late answer about a token left a mount connected to every server](bugs/rights/token-opens-every-connection.md)
 - [Trunks were outside the buffer budget](bugs/rights/trunks-outside-the-budget.md)
 - [A quiet directory went on showing the present (half open)](bugs/rights/unheard-goodbye-hides-times.md)
@@ -774,6 +784,7 @@ Each says how it showed, its cause, its fix and its test. [The open ones](../doc
 - [`deputy check` could excuse an honest mount's eviction as a liar](bugs/testing/check-excuses-an-overstep.md)
 - [The checker dropped its own lock](bugs/testing/checker-drops-its-own-lock.md)
 - [`deputy check` blamed the locks for its own `close`](bugs/testing/checker-ends-its-own-lock.md)
+- [The simulator compared a replica that had dropped its state](bugs/testing/emptied-replica-is-compared.md)
 - [Bugs that the checks found](bugs/testing/first-finds.md)
 - [A guest of `make test` stalled](bugs/testing/guest-stalls-in-boot.md)
 - [The judges saw neither a refused page nor an old one](bugs/testing/judges-miss-refused-and-old-pages.md)

@@ -205,7 +205,9 @@ impl World {
         let shard = ShardId(self.rng.u16(..self.shards().len() as u16));
         if let Some(snapshot) = self.replica(server, shard).map(|replica| replica.machine().snapshot()) {
             self.store.collect(shard, &snapshot);
-            self.compare_replica(server, shard);
+            if self.replica(server, shard).is_some_and(|replica| !replica.is_installing()) {
+                self.compare_replica(server, shard);
+            }
         }
         let delay = secs(1) / 2 + any_span(&mut self.rng, secs(4));
         self.agenda.after(delay, Event::Collect);
