@@ -303,7 +303,7 @@ impl Search {
         let is_pressed = self.is_hurried || index.may_be_resident(self.bytes) && self.claimed_at.is_some();
         let for_reader = if excess <= FEW_BYTES { BRIEF_READER_WAIT } else { MAX_READER_WAIT };
         let spares_index =
-            self.is_hurried && self.is_hashed && excess == 0;
+            self.is_hurried && self.is_hashed && excess == 0 && index.may_be_resident(self.bytes);
         let times = [
             spares_index.then_some(now),
             (has_answers && is_pressed && excess <= TRIFLING_BYTES).then_some(now),

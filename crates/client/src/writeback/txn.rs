@@ -118,7 +118,7 @@ impl Writeback<'_> {
     pub(super) fn seal_txn(&mut self, shard: ShardId, coordinator: Option<ShardId>) {
         let shards = self.sessions.take_txn(shard);
         shards.iter().for_each(|&shard| self.write_out_all(shard));
-        let largest = || shards.iter().copied().rev().max_by_key(|&it| self.stream(it).open_bytes() / 4096);
+        let largest = || shards.iter().copied().rev().max_by_key(|&it| self.stream(it).open_bytes());
         let coordinator = coordinator.or_else(largest).expect("a transaction has shards");
         self.sessions.seal_txn(self.rt, &shards, coordinator);
     }
