@@ -80,3 +80,5 @@ The peak with fast disks and no cap on the rate was not compared.
 - Let a grant on names pass the verdict safely. The leader needs the ranges that unchecked entries have freed, and the grant must not show what those did to the directory's attributes.
 - Writes waited under 0.3% of the time here. So it is not shown that credit is the cause of the real machines' 8 to 12%. Three quarters of the other names' waits remain too, and are not traced.
 - Neither change shortens a sync. Dropping the homes' pauses takes a fifth off its median for a ninth more segments, and is not known to help its tail, so they stay. Try a sync that skips the index for a few small files, and one that sends its names back with its last batch.
+
+Later work [shortened syncs](shorter-syncs.md), and [the waits of writes](../contents/writes-that-wait.md).
