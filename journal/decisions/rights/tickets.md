@@ -20,7 +20,7 @@ The name that a writer holds did two things: it kept out every right on the whol
 
 - **No early grant while the whole is being granted.** The leader counts such decisions until they are applied. In the other order, the early grant is ahead in the log, and the decision is declined.
 - **Whatever needs all writers waits** until the grants on tickets in that directory are applied: a listing, an `fsync`, an exact `stat`, a move. Later writers queue behind it. A plain `stat` need not wait, since both its grant and its uncached answer follow an entry that was proposed after it came.
-- **A new leader's first entry makes each holder unheard.** That stands in the way of every free name, as an unheard writer does, and of the whole too. It lasts through further elections and past the ticket's end, until the holder acknowledges any recall of the new leader or is given a logged grant. The leader sends it one with its welcome, which has no deadline ([why](../../bugs/rights/ticket-holder-stays-unheard.md)). Meanwhile the directory counts as changing, and a `stat` that would show true times asks the holders first.
+- **A new leader's first entry makes each holder unheard.** That stands in the way of every free name, as an unheard writer does, and of the whole too. It lasts through further elections and past the ticket's end, until the holder acknowledges any recall of the new leader or is given a logged grant. The leader sends it one with its welcome, which has no deadline ([why](../../bugs/rights/ticket-holder-stays-unheard.md)). Meanwhile the directory counts as changing, and a `stat` that would show true times waits for a roll call first, as does whatever else needs the whole ([why one for all](../../bugs/rights/each-stat-recalls-every-ticket.md)).
 - **Expiry goes by the log's clock.** A leader uses a ticket only before its expiry, and no entry that it has proposed has a later time. The next leader takes the tickets that are valid at the time of the last entry *before* its own first, so a long election drops none.
 - **A holder that misses a renewal is logged as away,** as a writer is, and no leader waits for it.
 - **The client is unchanged.** It already took an early grant unless it was releasing something there, and restated all of them.

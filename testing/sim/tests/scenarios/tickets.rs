@@ -186,6 +186,24 @@ fn a_holder_that_has_met_the_new_leader_is_not_waited_for_when_it_falls_silent_l
 }
 
 #[test]
+fn all_who_stat_a_directory_after_an_election_share_one_roll_call() {
+    let (mut world, a, _) = with_an_unlogged_name(settings());
+    let dir = world.shard(SHARD).namespace().dir(Ino::ROOT).unwrap().entries.get(b"d").unwrap().ino;
+    let before = world.shard(SHARD).status().recalls;
+    let stats = [(); 8].map(|()| {
+        let reader = world.add_client();
+        world.spawn(reader, async move |fs| fs.call(deputy_client::op::GetAttr { ino: dir }).await)
+    });
+    world.run_for(millis(200));
+    assert!(stats.iter().all(|it| !it.is_done()));
+    assert!(world.shard(SHARD).status().recalls - before <= 1);
+    readmit(&mut world, a);
+    stats.into_iter().for_each(|it| assert!(world.join(it).is_ok()));
+    assert_eq!(evictions(&mut world), 0);
+    world.audit();
+}
+
+#[test]
 fn the_true_times_are_shown_after_an_election_whoever_has_a_ticket() {
     for asks_itself in [true, false] {
         let (mut world, a, b) = with_a_ticket(settings());
