@@ -12,7 +12,7 @@ These were found by reading, and the first two were then shown on one machine.
 
 ## What was done
 
-- Bytes that have been found never count. Up to two batches of unanswered bytes don't either, if most of the last batch needed no upload and the index has answered within a second. That is the allowance which others' uploads had already, and they share it.
+- Bytes that have been found never count. Up to two batches of unanswered bytes don't either, if most of the last batch needed no upload and the index has answered within a second. That is the allowance which others' uploads had already, and they share it. Found bytes were [limited again later](../../bugs/contents/found-bytes-pile-up.md), since they could keep a reader waiting for over a minute.
 - The oldest search asks again at once when a call waits for room, or when half of the credit is used. It marks its question, which [brings the roll call sooner](../shards/shorter-syncs.md). It gives up no sooner, so no more is uploaded.
 - Sessions that send 128 records within two seconds share one more total of credit among themselves. Nobody gets less than before. If all are such senders, the shares are as before.
 

@@ -284,24 +284,32 @@ impl Sessions {
         let is_slow =
             || self.streams().filter_map(Stream::oldest_upload).any(|it| now.since(it.began) > SLOW_UPLOAD);
         dirty + uploaded >= self.max_dirty_bytes
-            || self.holds_without_spared(now, dirty, |bytes| bytes > self.max_dirty_bytes_when_slow)
+            || self.holds_without_spared(now, dirty, 0, |bytes| bytes > self.max_dirty_bytes_when_slow)
                 && is_slow()
     }
 
     /// Whether the sealed batches are all that the object store would take in a second.
     pub(crate) fn is_ahead_of_store(&self, now: Instant) -> bool {
-        self.holds_without_spared(now, self.sessions.sealed_bytes(), |bytes| self.pace.is_full(now, bytes))
+        let (sealed, affordable) = (self.sessions.sealed_bytes(), self.pace.taken_in_a_second(now));
+        self.holds_without_spared(now, sealed, affordable, |bytes| self.pace.is_full(now, bytes))
     }
 
-    /// Bytes that have been found add nothing to the store's load, and are left out of `bytes`. So are up to two batches of those that
-    /// will probably be found, though a reader may yet need them uploaded.
-    fn holds_without_spared(&self, now: Instant, bytes: usize, is_too_many: impl Fn(usize) -> bool) -> bool {
+    /// Bytes that have been found, or probably will be, add nothing to the store's load. But a reader or a restart of all servers may yet
+    /// need them uploaded. So only `affordable` many are left out of `bytes`, or else up to two batches that wait for the index and not the store.
+    fn holds_without_spared(
+        &self,
+        now: Instant,
+        bytes: usize,
+        affordable: usize,
+        is_too_many: impl Fn(usize) -> bool,
+    ) -> bool {
         let spared = || {
             let expects_most = self.index.expects_to_find_most(now);
             let spared = self.streams().flat_map(|it| it.spared(expects_most));
-            let (found, likely) = spared.fold((0, 0), |sum, it| (sum.0 + it.found, sum.1 + it.likely));
-            let cap = 2 * self.max_dirty_bytes_when_slow;
-            found + likely.min(cap)
+            let (settled, sought) = spared.fold((0, 0), |sum, it| (sum.0 + it.settled, sum.1 + it.sought));
+            let is_uploading = self.streams().flat_map(Stream::uploads).any(|it| it.pack.is_some());
+            let waiting = if is_uploading { sought } else { settled + sought };
+            waiting.min(2 * self.max_dirty_bytes_when_slow).max(affordable.min(settled + sought))
         };
         is_too_many(bytes) && is_too_many(bytes - spared())
     }

@@ -72,6 +72,12 @@ impl Pace {
         if now < self.believed_until { self.window } else { self.window.min(2 * self.full_batch_bytes) }
     }
 
+    /// By its latest upload, or zero if that was too long ago. Unlike the window, this does not grow with bytes that are found.
+    pub(super) fn taken_in_a_second(&self, now: Instant) -> usize {
+        let latest = self.recent.front().filter(|_| now < self.believed_until);
+        latest.map_or(0, |upload| upload.taken_in(Duration::from_secs(1)))
+    }
+
     pub(super) fn batch_bytes(&self) -> usize {
         self.share_of_window().max(self.economical_bytes)
     }
@@ -154,6 +160,15 @@ mod tests {
             (total, uploads) = (total + bytes as u64, uploads + 1);
         }
         (total * CLIENTS as u64 / now / 1000, now as f64 / 1e3 / f64::from(uploads))
+    }
+
+    #[test]
+    fn only_a_recent_upload_tells_what_the_store_takes() {
+        let mut pace = Pace::new(&config());
+        assert_eq!(pace.taken_in_a_second(ms(0)), 0);
+        pace.on_uploaded(ms(250), ms(0), 1 << 20);
+        pace.on_spared(64 << 20);
+        assert_eq!([5249, 5250].map(|now| pace.taken_in_a_second(ms(now))), [4 << 20, 0]);
     }
 
     #[test]

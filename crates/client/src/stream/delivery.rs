@@ -143,8 +143,8 @@ impl Delivery {
     }
 
     pub(super) fn spared(&self, expects_most: bool) -> Spared {
-        let found = self.diverted.as_ref().map_or(0, |(diversion, _)| diversion.shared_bytes());
-        self.search().map_or(Spared { found, likely: 0 }, |search| search.spared(expects_most))
+        let settled = self.diverted.as_ref().map_or(0, |(diversion, _)| diversion.shared_bytes());
+        self.search().map_or(Spared { settled, sought: 0 }, |search| search.spared(expects_most))
     }
 
     pub(super) fn search(&self) -> Option<&Search> {

@@ -97,10 +97,10 @@ pub(super) struct Advance {
 /// A batch's bytes that are to need no upload.
 #[derive(Debug, PartialEq)]
 pub(crate) struct Spared {
-    /// They are in shared packs.
-    pub(crate) found: usize,
-    /// Others are uploading them, or the index has yet to answer and has lately had most.
-    pub(crate) likely: usize,
+    /// Its search is over, and they are in shared packs.
+    pub(crate) settled: usize,
+    /// Its search is open. They have been found, or others are uploading them, or the index has yet to answer and has lately had most.
+    pub(crate) sought: usize,
 }
 
 #[derive(Debug, PartialEq)]
@@ -279,7 +279,7 @@ impl Search {
     pub(super) fn spared(&self, expects_most: bool) -> Spared {
         let is_likely = expects_most || self.question.as_ref().is_some_and(|it| it.was_answered);
         let likely = if is_likely { self.missing_bytes() as usize } else { 0 };
-        Spared { found: self.found_bytes as usize, likely }
+        Spared { settled: 0, sought: self.found_bytes as usize + likely }
     }
 
     /// Its advances aside.
@@ -543,7 +543,7 @@ mod tests {
         for (second, finds_most) in [(shared, true), (Whereabouts::Unknown, false)] {
             let (search, index) = &mut asked(MIB);
             assert!(!index.expects_to_find_most(ms(0)));
-            assert_eq!([false, true].map(|it| search.spared(it).likely), [0, 3 << 20]);
+            assert_eq!([false, true].map(|it| search.spared(it).sought), [0, 3 << 20]);
             search.on_found(ms(1), vec![shared, second, Whereabouts::Unknown], index);
             assert_eq!([999, 1000].map(|now| index.expects_to_find_most(ms(now))), [finds_most, false]);
         }

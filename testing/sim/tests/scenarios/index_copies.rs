@@ -253,3 +253,26 @@ fn a_writer_of_known_bytes_waits_for_no_roll_call_that_lasts_two_batches() {
     assert_eq!((syncfs(&mut world, writer), world.uploaded_bytes()), (Ok(()), uploaded));
     world.audit();
 }
+
+/// A restart of all servers would have it upload them all, while a reader waits.
+#[test]
+fn known_bytes_do_not_pile_up_behind_an_upload_to_a_store_of_unknown_speed() {
+    const BATCH_BYTES: usize = 4 * FILE_BYTES;
+    let Worker { mut world, dir, .. } = Worker::with_known_tree(secs(180));
+    let writer = world.add_client_with(|config| config.batch_bytes = BATCH_BYTES);
+    world.set_unanswered_by_store(writer, true);
+    let job = world.spawn(writer, async move |fs| {
+        fs.put(&format!("{dir}/new"), vec![FILES; BATCH_BYTES]).await?;
+        for file in 0..10 * FILES {
+            fs.put(&format!("{dir}/known{file}"), vec![file % FILES; FILE_BYTES]).await?;
+            fs.sleep(millis(20)).await;
+        }
+        fs.syncfs().await
+    });
+    world.run_for(secs(2));
+    let unsaved = world.counters(writer).unsaved_bytes as usize;
+    assert!((2 * BATCH_BYTES..3 * BATCH_BYTES).contains(&unsaved), "{unsaved}");
+    world.set_unanswered_by_store(writer, false);
+    assert_eq!(world.join(job), Ok(()));
+    world.audit();
+}
