@@ -386,3 +386,39 @@ with real tools and the checker. [full-size.md](full-size.md) has the commands, 
   evicted, and the record and `fsck` were clean. The rate settled at 2,080,000, and we don't know why it was less than before.
 
 ![Rate and sync latency at full size](../../docs/data/full-size.svg)
+
+## ab3137f8 and 15964d4d
+
+These ran on the same kind of machine, with three servers.
+The previous release, ab3137f8, ran in turn with 15964d4d, each with its own load generator. In these tables no answer was wrong, no call failed, and nobody was evicted.
+
+    scripts/bench-case farm --sessions 4000 --files 2000 --seconds 30
+
+| | ab3137f8 | 15964d4d | Goal |
+|---|---|---|---|
+| Thousands saved a second | 380; 497; 545 | **699; 716; 673** | 1,100: **missed** |
+| `syncfs` p99, s | 4.46; 3.38; 2.69 | 0.63; 0.59; 0.59 | 1: met |
+| Servers' µs for a change | 31.2; 25.4; 23.9 | 15.8; 15.9; 16.5 | 8: **missed** |
+| The generator's µs for a change | 32.8; 24.1; 24.0 | 20.1; 19.6; 20.4 | |
+| Requests to the store for 1,000 changes | Not counted | 1.27; 1.27; 1.28 | 1.04: **missed** |
+| The fullest server's memory, GB | 4.4; 4.5; 4.3 | 2.0; 2.0; 1.9 | |
+
+The processors limit the rate, and the generator takes more of them than the servers do. [The journal](the-time-on-one-machine.md) has each part's floor.
+One build's rate varies by a fifth or more from run to run, so compare only builds that ran in turn.
+
+![The servers' time for a change, by thread](../../docs/data/servers-time.svg)
+
+The other cases ran in the same turns. Rates are thousands of changes saved a second, and each farm has `--sessions 4000`.
+
+| `scripts/bench-case` | Measure | ab3137f8 | 15964d4d | Goal |
+|---|---|---|---|---|
+| `farm --files 2000 --seconds 30 --empty` | Rate with no contents | 998; 885; 952 | 1,725; 1,869; 1,760 | 4,000: **missed** |
+| `farm --files 10000 --seconds 15` | Rate with larger trees | 505; 412; 470 | 643; 687; 662 | No slower: met |
+| `farm --files 2000 --seconds 5 --no-repeats` | Rate when every byte is new | 63; 72; 86 | 120; 92; 98 | No slower: met |
+| | Its `syncfs` p99, s | 10.5; 9.2; 7.9 | 1.8; 2.5; 3.5 | |
+| `shared --seconds 5` | Rate in one directory | 849; 856; 840 | 1,182; 1,214; 1,157 | No slower: met |
+| `replay` | Seconds to save 10 million changes after a crash | 2.78; 2.72; 2.62 | 2.57; 2.35; 2.32 | No slower: met |
+| `recall --rounds 30 --seconds 1` | A listing behind 50,000 unsent creates: p50, ms | 81; 80; 88 | 77; 68; 69 | No slower: met |
+| | Its p99, ms | 113; 118; 106 | 93; 111; 89 | |
+
+![The rates of both builds, with the goals dotted](../../docs/data/one-machine.svg)

@@ -40,7 +40,7 @@ The scenario `a_writer_of_known_bytes_waits_for_no_roll_call…` waited 2.4 s of
 - A new era uploads every unsaved batch whole. A client may now have all that its credit allows in found bytes, up to 128 MiB, also while one of its uploads is slow.
 - A shard's backlog can be three totals of credit in place of two, beside the idle sessions' shares.
 
-**A bug of the first version.** The simulator's seed 489 found a write that slept though a new search had made room for it. cc82f10e wakes it.
+**A bug of the first version.** The simulator's seeds 489, 1088 and 500000285 found a write that slept though a new search had made room for it. cc82f10e wakes it.
 
 **Wrong guess.** Syncs of up to 780 s in the long run looked like chunks that nobody copied, and then like retries that were never listed. The generators' logs showed a drive of the store that was full.
 
