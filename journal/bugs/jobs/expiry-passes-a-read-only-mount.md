@@ -22,4 +22,6 @@
 
 **Not covered.** A program outside the sandbox may remove or replace a tree into which the user has moved such a directory, as on any file system. Another machine's job with that cache is such a program.
 
+**A gap in that fix,** found by a tester of its mends. A job's own mounts did not count, even if one had been remounted read-only or had a read-only mount on it. They now do, by name: `a_jobs_mount_that_protects_something_keeps_its_parent_out_of_a_kept_tree`.
+
 **Tests.** `a_users_keep_spares_what_that_user_has_mounted_read_only`, and `sandboxes::a_cache_into_which_a_sandbox_has_moved_its_mount_is_not_replaced`.

@@ -55,6 +55,19 @@ fn a_cache_into_which_a_sandbox_has_moved_its_mount_is_not_replaced() {
     assert_eq!(keys(&cluster), "./home/caches/uv/project/fixed/key\n");
 }
 
+#[test]
+fn a_jobs_mount_that_protects_something_keeps_its_parent_out_of_a_kept_tree() {
+    let Some(cluster) = cluster_with_a_project("--mounts 1") else { return };
+    let script = r#"cd mnt0/home
+        export move='python3 -c "import os, sys; os.rename(*sys.argv[1:])" '"$PWD/project $PWD/kept/p"' 2>&1 | grep -o cross-device'
+        deputy run kept --keep 1h -- true
+        deputy run project/fixed -- unshare --mount bash -ec 'mount -o remount,bind,ro "$PWD"; eval "$move"'
+        deputy job start project/fixed; mkdir project/fixed/sub
+        unshare --mount --propagation slave bash -ec 'mount --bind -o ro project/fixed/sub{,}; eval "$move"'
+        deputy job finish project/fixed >/dev/null; ls -A kept"#;
+    assert_eq!(on_the_worker(&cluster, script), "cross-device\ncross-device\n");
+}
+
 /// Has root run two jobs in `dir` with the cache `caches/web`, after `prelude`. Returns their statuses, and what the cache then has.
 fn publish_twice(prelude: &str, dir: &str) -> String {
     let cluster = TestCluster::up("--servers 1 --shards 1 --mounts 2");

@@ -12,6 +12,7 @@ use anyhow::{Context, Result, ensure};
 use deputy_filesystem::Mounted;
 use deputy_kernel_cache::{NodeId, Tid};
 use rustix::fs::CWD;
+use rustix::mount::MountFlags;
 use rustix::process::{Pid, fchdir};
 
 use super::all_mounts::all_tables;
@@ -52,6 +53,10 @@ pub(crate) fn has_mounts_below(device: DeviceNumber, thread: Tid, parent: NodeId
     if users(&thread.0.to_string()) != users("self") && mounted_at(device, name) != Mounted::Nowhere {
         return true;
     }
+    // The look passes public mounts over, and so can clear none.
+    if suspects(&table, name).any(|it| table.is_public(it)) {
+        return true;
+    }
     let views = BTreeSet::from_iter(suspects(&table, name).map(|it| it.parent));
     if views.is_empty() {
         return false;
@@ -65,17 +70,20 @@ pub(crate) fn has_mounts_below(device: DeviceNumber, thread: Tid, parent: NodeId
     !matches!(verdict.recv_timeout(TIME_TO_LOOK), Ok(Ok(())))
 }
 
-/// The mounts below any directory of that `name` on a Deputy mount. A job's claimed mount hides nothing, and does not count by itself.
+/// The mounts below any directory of that `name` on a Deputy mount. A job's claimed or public mount does not count, unless it has been
+/// made read-only or has a mount on it.
 fn suspects<'a>(table: &'a MountTable, name: &'a OsStr) -> impl Iterator<Item = &'a MountEntry> {
-    table.iter().filter(|it| !table.is_public(it)).filter(move |mount| {
+    table.iter().filter(move |mount| {
         let has_name = |way: &Path| way.iter().any(|it| it == name);
         // Without that one, the thread's root is inside it.
         let Some(under) = table.get(mount.parent) else { return has_name(&mount.mountpoint) };
         let way = mount.mountpoint.strip_prefix(&under.mountpoint).unwrap_or(&mount.mountpoint);
         let hides_nothing = || {
-            mount.is_for(Purpose::Claim)
+            let is_jobs_own = mount.is_for(Purpose::Claim)
                 && under.is_for(Purpose::Job)
-                && mount.root == under.root.join(way)
+                && mount.root == under.root.join(way);
+            (is_jobs_own || table.is_public(mount))
+                && !mount.flags.difference(under.flags).contains(MountFlags::RDONLY)
                 && table.children(mount.id).next().is_none()
         };
         under.is_deputy && has_name(way) && !hides_nothing()
