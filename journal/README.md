@@ -59,6 +59,7 @@ Each has the problem, what was tried, the numbers and the wrong guesses.
 - [Shared packs on many servers and many prefixes](decisions/contents/spreading-shared-packs.md)
 - [Stored once, however slow the store is](decisions/contents/stored-once-on-a-slow-store.md)
 - [Storing equal bytes once: the servers' side](decisions/contents/stored-once.md)
+- [Writes that wait for the index or for credit](decisions/contents/writes-that-wait.md)
 
 ### Jobs
 
@@ -182,6 +183,7 @@ Each has the problem, what was tried, the numbers and the wrong guesses.
 - [Processor time for a change, and for a name](decisions/shards/processor-time-for-a-change.md)
 - [Questions go through the log](decisions/shards/questions-through-the-log.md)
 - [Short records, and what a change still costs](decisions/shards/short-records.md)
+- [Shorter syncs](decisions/shards/shorter-syncs.md)
 - [Spreading directories over shards](decisions/shards/spreading-over-shards.md)
 - [Times and hashes on the wire](decisions/shards/times-and-hashes.md)
 - [Shards take no client's word for each other](decisions/shards/vetting.md)
@@ -233,6 +235,7 @@ Each says how it showed, its cause, its fix and its test. [The open ones](../doc
 - [An error with a status of 200 counted as a receipt, or as an empty listing](bugs/contents/error-page-counts-as-a-receipt.md)
 - [An I/O error in a compaction of the log aborted the server](bugs/contents/failed-compaction-panics.md)
 - [A failed repeat abandoned a slow read, over and over](bugs/contents/failed-repeat-ends-a-slow-read.md)
+- [Found bytes piled up behind a slow upload](bugs/contents/found-bytes-pile-up.md)
 - [A full bucket stopped every new mount and job](bugs/contents/full-bucket-stops-new-mounts.md)
 - [A full Garage 2.2 confirmed what it lost](bugs/contents/full-garage-confirms-what-it-loses.md)
 - [A full Garage got a healthy mount evicted (P3)](bugs/contents/full-store-evicts-a-healthy-mount.md)
@@ -689,6 +692,7 @@ Each says how it showed, its cause, its fix and its test. [The open ones](../doc
 - [A small sync waited for the store because its shard had once been crowded](bugs/rights/crowd-never-ends-for-an-idle-mount.md)
 - [`fsck --repair` did nothing for an inode whose number a dead mount still had](bugs/rights/dead-mount-keeps-a-lost-number.md)
 - [A deaf holder was given three starts](bugs/rights/deaf-holder-starts-thrice.md)
+- [After an election, each `stat` recalled every holder of a ticket](bugs/rights/each-stat-recalls-every-ticket.md)
 - [A busy mount was evicted just after an outage of the store](bugs/rights/end-of-an-outage-evicts.md)
 - [A paused mount was evicted for lookups of names that it did not hold (P1)](bugs/rights/evicted-for-a-prompt.md)
 - [What was only in the page cache passed for saved](bugs/rights/failed-sync-passes-for-saved.md)

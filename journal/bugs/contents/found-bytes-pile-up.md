@@ -22,3 +22,5 @@ These are two runs of each, on four cores of a very busy machine.
 **Test.** `sim: index_copies::known_bytes_do_not_pile_up…` has 21 batches unsaved without the fix, and fewer than three with it.
 
 **Cost.** A writer of known bytes waits again behind its own upload, unless it has just seen a quick store. The farm was not measured with the fix. The scenario in which such a writer waits for no roll call still passes.
+
+On 16 servers, with this fix, writes waited for the index for 1 to 3% of the workers' time, as without it, [until shard 0 changed leaders](../../measurements/twice-the-farm.md#whole-jobs).

@@ -21,3 +21,7 @@ Fixed pauses of that length would double a name's wait on a network that is not 
 A confirmation for a mount also waits for twice that delay, since it would otherwise leave just ahead of an answer. The answer was then the second unacknowledged segment, and Linux acknowledged it at once. With a round trip of 20 ms on one machine, a wait of 32 ms took the packets for a request from 2.24 to 1.92.
 
 Only timing changes, and only in a crowd. The rule itself first ran in [the run after all changes](../../measurements/twice-the-farm.md), so it has no figure of its own.
+
+## Marks undid part of it
+
+A mount marked each small batch while any call waited, and a farm's worker nearly always waits for a name. So each confirmation left at once, and a server sent its mounts 1.9 packets for a name. A call that waits only for the answer to a query now marks nothing. In one run each, that figure went from 1.8 and 1.9 to about 1.7.

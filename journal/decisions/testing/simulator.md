@@ -242,3 +242,14 @@ where the product spares packs that would save little, and so would never compac
 
 It runs the cores, not their shells: no FUSE, TLS, `raft-engine` or real store. Its clients are honest; the fuzzers are not. No
 run is large enough to fill a shard's intake or to reach a session's limits.
+
+## Seeds that failed while the farm was made faster
+
+Each change of timing gives every seed other luck, so these show only at the commits named. None is traced to its end.
+
+| Seed | Build | |
+|---|---|---|
+| 11414 | efee549a | A write failed with `Lost` in the same step in which another call on that file found its page stale. The oracle did not expect the error. Nothing wrong was read or saved |
+| 12583 | efee549a | An `open` waited too long |
+| 500000004, 500000041 | 3facc41f | A mount that paused just after its home was cut off was evicted; an `open` waited 6 s beside far mounts. Both are known issues |
+| 1000000000208 | A build that was not kept | A wrong `OverQuota` |
