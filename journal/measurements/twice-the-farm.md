@@ -139,7 +139,7 @@ One more run of two minutes had 8b346117, which [keeps fewer found bytes](../bug
 
 ## What stands in the way
 
-1. **Each server's path to the network.** Its tunnel is one thread, and takes 0.7 cores at every rate that we reached, since the farm speeds up until that is full. Round trips of 10 and 7 ms are then 17 of a name's 26. At 5.8 million a second a server takes 21,000 packets and 74 MB a second, and sends as much. Nearly half of those packets are a mount's, 1.7 for each name. Without a home a name would have one round trip, but each mount a connection to every server.
+1. **Each server's path to the network.** Its tunnel is one thread, and takes 0.7 cores at every rate that we reached, since the farm speeds up until that is full. Round trips of 10 and 7 ms are then 17 of a name's 26. At 5.8 million a second a server takes 21,000 packets and 74 MB a second, and sends as much. Nearly half of those packets are a mount's, 1.6 for each name. Without a home a name would have one round trip, but each mount a connection to every server.
 2. **The busiest directory's thread,** at 0.6 of a core and 32 µs for a name. It would be full at about 9 million. [Optimising with a profile](../decisions/shards/processor-time-for-a-change.md) would give a fifth more.
 3. **With whole jobs, the store and a change of shard 0's leader.** The next run needs twice the disk on each store node, and the requests to the node of the progress records.
 4. **Writes that wait for their shard,** for a tenth of the time with whole jobs. That is not traced.

@@ -24,4 +24,4 @@ Only timing changes, and only in a crowd. The rule itself first ran in [the run 
 
 ## Marks undid part of it
 
-A mount marked each small batch while any call waited, and a farm's worker nearly always waits for a name. So each confirmation left at once, and a server sent its mounts 1.9 packets for a name. A call that waits only for the answer to a query now marks nothing. In one run each, that figure went from 1.8 and 1.9 to about 1.7.
+A mount marked each small batch while any call waited, and a farm's worker nearly always waits for a name. So each confirmation left at once, and a server sent its mounts 1.75 packets for a name, in each of two runs. A call that waits only for the answer to a query now marks nothing. In one run, that figure was then 1.57.
