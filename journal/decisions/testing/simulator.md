@@ -245,11 +245,15 @@ run is large enough to fill a shard's intake or to reach a session's limits.
 
 ## Seeds that failed while the farm was made faster
 
-Each change of timing gives every seed other luck, so these show only at the commits named. None is traced to its end.
+Of 5,000 new seeds at efee549a two failed, and of 6,000 at 8b346117 five. Each change of timing gives every seed other luck, so these show only at the commits named. None is traced to its end.
 
 | Seed | Build | |
 |---|---|---|
 | 11414 | efee549a | A write failed with `Lost` in the same step in which another call on that file found its page stale. The oracle did not expect the error. Nothing wrong was read or saved |
+| 21720, 23696 | 8b346117 | The same error. In the first, the write came just after a mapped store to that file had been lost |
+| 500004055 | 8b346117 | **A thread relied on the kernel's size of 7, after its own read had found the file empty.** The daemon had begun to correct the size 7 ms earlier. That would be a wrong answer, if the model of the kernel is right |
+| 500004859 | 8b346117 | A healthy mount with a home was evicted |
+| 500003954 | 8b346117 | A program was still reading, and getting answers, when its time ran out |
 | 12583 | efee549a | An `open` waited too long |
 | 500000004, 500000041 | 3facc41f | A mount that paused just after its home was cut off was evicted; an `open` waited 6 s beside far mounts. Both are known issues |
 | 1000000000208 | A build that was not kept | A wrong `OverQuota` |
