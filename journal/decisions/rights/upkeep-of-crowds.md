@@ -75,6 +75,7 @@ Each second had 93,000 urgent renewals, 68,000 notices of long queues and 20,000
 Three mends followed. Renewals through a home stay routine up to a round trip of 0.75 s. A leader tells of its queue only those who have missed a renewal, or have a recall. A mount whose pings show no distance sends them every 8 s.
 They were not timed apart. With them, 6,000 mounts on six servers and four cores saved 100, 73 and 98% of their offer, where d7f885f4 saved 63, 31 and 36%.
 Those ran in turn, with seeds 1 to 3, on a machine that was busy with other work, and the later build has the day's other gains too. Nobody was evicted.
+At its full size the case then [saved 94%](../../measurements/pushing-the-farm.md), with a dip to 83% and no eviction.
 
 By count, 32 servers with 256 shards have about 130,000 wake-ups a second with no client at all, half of them for 7,424 spares that poll their leaders. Measuring and reporting room for all 8,192 replicas took 1.4 cores more.
 That upkeep grows as servers times shards. On a host that withheld half of its processor time, this cluster did not form within 90 s.
