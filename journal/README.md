@@ -22,6 +22,7 @@ Each says what was run, on which machines, and what stopped it from going faster
 - [The farm under overload, with homes](measurements/overload.md)
 - [Which S3 services keep what they confirm](measurements/power-cuts-of-s3-services.md)
 - [The promises at efacf328, with a fourth load](measurements/promises-at-format-10.md)
+- [Pushing the farm on one machine](measurements/pushing-the-farm.md)
 - [On separate machines](measurements/separate-machines.md)
 - [Why two farms are slower than at 46539c7](measurements/slower-farms.md)
 - [Why `tar` is slow under `deputy run`](measurements/tar-under-run.md)
